@@ -15,5 +15,10 @@ those, and `recover` reads all that any aggregator has. At the calculated 0.3 MB
 
 **Cost.** Up to 1% of each disk.
 
-**What remains.** Records grow without bound and disks do not, so a backup that is old enough leaves a reported gap. An aggregator does not fetch the
-older records that it missed, and a merge of two logs deletes them, because their numbers may have been reused.
+**Replaced aggregators.** A new aggregator fetched only the last 1,024 records, and a merge deletes the older ones, because their numbers may have been reused. Each now
+fetches those too, newest first and 4 a second, until half of that space is used (`test_restore_keeps_old_records_after_every_aggregator_was_replaced`). Nothing waits for
+that, and a head names only the last 1,024 pages of actions, so older pages are not fetched.
+
+**What remains.** After the loss of the coordinators, only the backup and the aggregators have records. The records since a backup grow without bound and disks do not, so
+a backup that is old enough leaves a reported gap under any limit. The only alternative is to refuse rounds and commands until the operator makes a backup, and the
+cluster cannot know that the file is kept.

@@ -8,7 +8,12 @@
 the same disks and the same clock readings. The same offer is punctual in the first, and must be refused in the second. The median of their wall clocks already
 covers a step on a minority of them.
 
-**Not built.** Aggregators that did not reboot could carry the cluster clock. That would narrow the bug to a reboot of all nodes, and make cutoffs depend on
-the aggregators' reports.
+**Fix.** Aggregators copy the cluster clock from each poll, into memory. A new leader that finds no coordinator with a measured time asks them before it estimates.
+A delayed response makes a copy slow, never fast, so it takes the latest.
 
-**Test.** `test_cutoff_survives_a_clock_step_during_a_reboot_of_all_coordinators` is an expected failure.
+**Test.** `test_cutoff_survives_a_clock_step_during_a_reboot_of_all_coordinators`.
+
+**Cost.** After such a reboot, an aggregator that does not answer delays the first leader by 1 s. The cutoff then depends on the aggregators' boot clocks.
+
+**What remains.** If every aggregator has restarted too, the argument above holds for all nodes. `test_cutoff_survives_a_clock_step_during_a_reboot_of_all_nodes` is an
+expected failure. A file could carry an aggregator's copy across a restart without a reboot, and was not built.

@@ -8,6 +8,11 @@
 them. That is no proof, and indexing and arithmetic were not reviewed. The simulator's first 2,000 seeds, with delayed and duplicated
 operator requests, cause no panic.
 
-**Not built.** Catching the panic helps only if the leader can then leave the state that causes it. Aborting the live round would cover the one known
-case, [K4](bug-K4-model-changed-by-recovery.md), whose cause is fixed. For any other state, a leader that restarts at each tick serves no more than one
-that exits. The bug stays open, and has no test, because no trigger is known.
+**Random requests.** `core` checks for overflow in releases too. `no_request_or_merged_state_makes_the_leader_panic` therefore drives the leader with random requests that have
+values at their limits, restores and merges. Of 1,000 seeds, 7 panicked at two indexes in `leader/copies.rs`: an aggregator reported a lost log's sum that had the name of a
+current one and a higher slice index. That needs equal update digests under two slice counts, and was not shown on real processes. The leader now ignores such a sum.
+The test sends no progress reports, which the simulator covers.
+
+**Not built.** Catching the panic helps only if the leader can then leave the state that causes it. Aborting the live round would cover
+[K4](bug-K4-model-changed-by-recovery.md), whose cause is fixed. For any other state, a leader that restarts at each tick serves no more than one
+that exits. The bug stays open, because a search is no proof.

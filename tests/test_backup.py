@@ -6,12 +6,13 @@ import signal
 
 import pytest
 
-from tests.support.command import EXIT_REFUSED, EXIT_USAGE, run_shardfold
+from tests.support.command import EXIT_REFUSED, EXIT_USAGE, run_shardfold, wait_until
 from tests.support.recovery import (
     recover_after_all_reports,
     restore_coordinators,
     save_coordinators,
     wait_for_stored_actions,
+    wait_for_stored_heads,
     wait_for_warning,
 )
 
@@ -190,11 +191,42 @@ def test_replaced_disks_are_healthy_only_with_the_records_of_the_kept_rounds(sta
 
 
 def test_restore_keeps_the_record_of_every_round_since_the_backup(start_cluster, workload):
-    """With this `disk_limit`, an aggregator fetches the records of only 2 deleted rounds."""
+    """With this `disk_limit`, an aggregator must store the records of only 2 deleted rounds."""
     cluster = start_cluster(workload.model_path, workload.sites, disk_limit="128MiB", aggregators=2)
     snapshots = save_coordinators(cluster)
     for _ in range(6):
         cluster.run_command("round", "delete", workload.run_round(cluster)).expect_success()
+    restore_coordinators(cluster, snapshots)
+    assert recover_after_all_reports(cluster)["missing_rounds"] == []
+
+
+def test_recovery_does_not_commit_a_round_whose_record_precedes_its_head(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2)
+    snapshots, aggregators = save_coordinators(cluster), cluster.list_nodes("aggregator")
+    round_number = cluster.open_round()
+    wait_for_stored_heads(cluster, aggregators, round_number, has_ended=False)
+    paths = [cluster.get_data_directory(node) / "metadata/head" for node in aggregators]
+    heads = {path: path.read_bytes() for path in paths}
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+    cluster.kill_nodes(*cluster.list_nodes())
+    # A power cut between the two writes leaves these files, and no client has learned of the commit.
+    for path, head in heads.items():
+        path.write_bytes(head)
+    restore_coordinators(cluster, snapshots)
+    cluster.spawn_nodes(aggregators)
+    recover_after_all_reports(cluster)
+    assert cluster.show_round(round_number)["state"] == "aborted"
+
+
+def test_restore_keeps_old_records_after_every_aggregator_was_replaced(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, disk_limit="128MiB", aggregators=2)
+    snapshots = save_coordinators(cluster)
+    for _ in range(6):
+        cluster.run_command("round", "delete", workload.run_round(cluster)).expect_success()
+    for node in cluster.list_nodes("aggregator"):
+        cluster.wipe_disk(node)
+        cluster.start_nodes(node)
+        wait_until((cluster.get_data_directory(node) / "metadata/round-1").exists, "oldest record")
     restore_coordinators(cluster, snapshots)
     assert recover_after_all_reports(cluster)["missing_rounds"] == []
 

@@ -1,11 +1,14 @@
 """P4 and the other timers under clock steps, skew and outages of the coordinators."""
 
 import signal
+import subprocess
 import time
+import uuid
 
 import pytest
 
-from tests.support.command import EXIT_REFUSED, wait_until
+from tests.support.command import BINARY, EXIT_REFUSED, Process, wait_until
+from tests.support.recovery import wait_for_stored_heads
 
 STEP_SECONDS = 600
 
@@ -29,6 +32,20 @@ def replace_leader(cluster, fault):
     else:
         cluster.kill_nodes(*cluster.list_nodes("coordinator"))
         cluster.start_nodes(*cluster.list_nodes("coordinator"))
+
+
+def reboot_coordinator(cluster, step_seconds, node="coordinator-0"):
+    """Restarts `node` with another boot ID, and with a wall clock that is `step_seconds` off."""
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode:
+        pytest.skip("another boot ID needs the right to create a mount namespace")
+    cluster.kill_nodes(node)
+    cluster.clocks.set_offset(node, step_seconds)
+    boot_id_path = cluster.get_output_path("")
+    boot_id_path.write_text(f"{uuid.uuid4()}\n")
+    script = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+    prefix = ["unshare", "--mount", "sh", "-c", script, boot_id_path]
+    command = [*prefix, BINARY, "local", "start", cluster.directory, "--node", node, "--json"]
+    Process(command, cluster.clocks.get_environment(node)).wait_for_exit().expect_success()
 
 
 def sleep_until(monotonic_time):
@@ -119,3 +136,11 @@ def test_sites_and_aggregators_ignore_their_wall_clocks(cluster, workload):
     for index, name in enumerate(names):
         cluster.clocks.set_offset(name, 7200 if index % 2 else -7200)
     workload.check_commit(cluster, round_number, submits)
+
+
+def test_cutoff_survives_a_clock_step_during_a_reboot_of_all_coordinators(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1)
+    round_number = cluster.open_round(cutoff="5m")
+    wait_for_stored_heads(cluster, cluster.list_nodes("aggregator"), round_number, has_ended=False)
+    reboot_coordinator(cluster, STEP_SECONDS)
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))

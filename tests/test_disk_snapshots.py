@@ -12,6 +12,15 @@ from tests.support.recovery import (
 from tests.test_restore_evidence import expect_no_answer
 
 
+def expect_unconfirmed_removal(cluster, node, text):
+    """An attempt can time out before the leader gives its reason."""
+    wait_until(
+        lambda: cluster.run_command("node", "remove", node, force=True, leader_timeout="3s"),
+        f"refusal with {text!r}",
+        lambda result: result.exit_code != EXIT_UNAVAILABLE or text in result.last_line["message"],
+    ).expect_error(EXIT_UNAVAILABLE, text)
+
+
 def test_snapshots_wait_for_the_other_of_two_failure_domains(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, aggregators=2)
     snapshots = save_coordinators(cluster)
@@ -48,8 +57,7 @@ def test_one_of_three_failure_domains_confirms_no_removal(start_cluster, workloa
     cluster = start_cluster(workload.model_path, workload.sites, aggregators=3)
     snapshots = save_coordinators(cluster)
     cluster.kill_nodes("aggregator-0", "aggregator-1")
-    removal = cluster.run_command("node", "remove", "aggregator-0", force=True, leader_timeout="8s")
-    removal.expect_error(EXIT_UNAVAILABLE, "empty disk")
+    expect_unconfirmed_removal(cluster, "aggregator-0", "unconfirmed")
     cluster.kill_nodes(cluster.get_leader())
     cluster.run_command("site", "revoke", 1, leader_timeout="8s").expect_error(EXIT_UNAVAILABLE)
     cluster.start_nodes("aggregator-1")
@@ -80,11 +88,8 @@ def test_last_failure_domain_serves_confirmed_rounds_and_is_repaired(start_clust
     cluster.kill_nodes(*lost_nodes, cluster.get_leader())
     workload.check_output(cluster.fetch_round(round_number, site=1))
 
-    cluster.run_command("node", "remove", lost_nodes[0], force=True, leader_timeout="3s").expect_error(
-        EXIT_UNAVAILABLE
-    )
-    removal = cluster.run_command("node", "remove", lost_nodes[1], force=True, leader_timeout="3s")
-    removal.expect_error(EXIT_UNAVAILABLE, f"the removal of {lost_nodes[0]} is unconfirmed")
+    expect_unconfirmed_removal(cluster, lost_nodes[0], "empty disk")
+    expect_unconfirmed_removal(cluster, lost_nodes[1], f"the removal of {lost_nodes[0]} is unconfirmed")
     cluster.wipe_disk(lost_nodes[1])
     cluster.start_nodes(lost_nodes[1])
     cluster.run_command("node", "add", cluster.directory).expect_success()

@@ -323,3 +323,21 @@ def test_restore_does_not_undo_a_confirmed_decline(cluster):
     expect_no_answer(cluster)
     recover_after_all_reports(cluster)
     assert cluster.show_round(round_number)["state"] == "aborted"
+
+
+def test_scheduled_round_is_announced_only_once_an_aggregator_has_stored_its_opening(cluster):
+    cluster.run_command("schedule", "set", every="1s", cutoff="10m", deadline="10m").expect_success()
+    first_round = cluster.run_command("round", "next", site=1).expect_success()["round"]
+    with fail_metadata_writes(cluster, cluster.list_nodes("aggregator")):
+        cluster.start_command("round", "abort", first_round)
+        wait_until(
+            lambda: cluster.get_status().get("live_round"),
+            "next scheduled round",
+            lambda live: live and live["summary"]["round"] > first_round,
+        )
+        announcement = cluster.start_command("round", "next", after=first_round, site=1, leader_timeout="3s")
+        announcement.wait_for_exit().expect_error(EXIT_UNAVAILABLE)
+    announced = cluster.run_command("round", "next", after=first_round, site=1).expect_success()
+    with fail_metadata_writes(cluster, cluster.list_nodes("aggregator")):
+        cluster.run_command("site", "revoke", 4, leader_timeout="1s").expect_error(EXIT_UNAVAILABLE)
+        assert cluster.run_command("round", "next", site=1).expect_success()["round"] == announced["round"]

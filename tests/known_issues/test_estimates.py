@@ -1,13 +1,9 @@
 """The period of the design target, and the estimates of disk space and of time."""
 
-import subprocess
-import uuid
-
-import pytest
-
 from tests.support.command import BINARY, Process
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.polling import list_failures, poll_until
+from tests.test_clocks import reboot_coordinator
 
 
 @known_bug("K8", "the predicted period of `production-slow` exceeds 20 minutes")
@@ -24,19 +20,13 @@ def test_predicted_period_of_the_design_target_is_at_most_20_minutes(request):
         assert prediction["period_seconds"] <= 20 * 60
 
 
-@known_bug("K34", "a wall clock step during a reboot of all coordinators moves the cutoff")
-def test_cutoff_survives_a_clock_step_during_a_reboot_of_all_coordinators(start_cluster, workload, tmp_path):
-    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode:
-        pytest.skip("another boot ID needs the right to create a mount namespace")
-    cluster, node = start_cluster(workload.model_path, workload.sites, coordinators=1), "coordinator-0"
+@known_bug("K34", "a wall clock step during a reboot of all nodes moves the cutoff")
+def test_cutoff_survives_a_clock_step_during_a_reboot_of_all_nodes(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1)
     round_number = cluster.open_round(cutoff="5m")
-    cluster.kill_nodes(node)
-    cluster.clocks.set_offset(node, 600)
-    (tmp_path / "boot_id").write_text(f"{uuid.uuid4()}\n")
-    script = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
-    prefix = ["unshare", "--mount", "sh", "-c", script, tmp_path / "boot_id"]
-    command = [*prefix, BINARY, "local", "start", cluster.directory, "--node", node, "--json"]
-    Process(command, cluster.clocks.get_environment(node)).wait_for_exit().expect_success()
+    cluster.kill_nodes(*cluster.list_nodes())
+    cluster.spawn_nodes(cluster.list_nodes("aggregator"))
+    reboot_coordinator(cluster, step_seconds=600)
     failures = list_failures(workload.start_submits(cluster, round_number).values(), 120)
     with check_promise():
         assert failures == []

@@ -71,6 +71,7 @@ pub struct State {
     /// The timeline of `cursor`.
     pub timeline: TimelineId,
     pub boot_id: u64,
+    pub clock_copy: crate::metadata::ClockCopy,
     pub cursor: AssignmentCursor,
     pub retention: Retention,
     pub revocations: Revocations,

@@ -116,6 +116,10 @@ impl Server {
             let boot_id = self.node.state.lock().boot_id;
             return send_reply(&mut writer, Ok(boot_id)).await;
         }
+        if let DataRequest::GetClusterTime { estimate_count } = request {
+            let time_ms = self.node.state.lock().clock_copy.get_time(estimate_count);
+            return send_reply(&mut writer, time_ms).await;
+        }
         if let DataRequest::ReadMetadata(part) = request {
             return Box::pin(metadata::serve_part(&self.node, &identity, part, writer)).await;
         }

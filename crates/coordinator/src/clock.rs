@@ -1,7 +1,8 @@
 //! The cluster clock, which never steps: the leader's monotonic clock, which the followers copy.
 //!
 //! A file carries it across a restart of the process. After a reboot it can only be estimated from the wall clock,
-//! so a new leader prefers the reading of any coordinator that has not rebooted, and otherwise takes the median.
+//! so a new leader prefers the reading of any coordinator that has not rebooted, then that of any aggregator that has
+//! kept running, and otherwise takes the median.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use shardfold_core::ids::UnixMillis;
+use shardfold_core::protocol::metadata::ClusterTime;
 
 use crate::storage::{decode_record, encode_record};
 
@@ -43,8 +45,16 @@ pub struct ClockReading {
 
 impl ClockReading {
     /// A reading of a higher rank is the more reliable.
-    fn get_rank(&self) -> (u64, bool) {
+    pub fn get_rank(&self) -> (u64, bool) {
         (self.estimate_count, self.is_measured)
+    }
+
+    pub fn from_measured_time(ClusterTime { now_ms, estimate_count }: ClusterTime) -> Self {
+        Self { now_ms, served_until_ms: 0, estimate_count, is_measured: true }
+    }
+
+    pub fn get_measured_time(&self) -> Option<ClusterTime> {
+        self.is_measured.then_some(ClusterTime { now_ms: self.now_ms, estimate_count: self.estimate_count })
     }
 }
 

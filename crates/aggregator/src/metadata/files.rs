@@ -92,8 +92,16 @@ impl MetadataFiles {
 
     /// Returns whether the files take over 1% of `disk_limit` or of the free space.
     pub fn is_over_budget(&self) -> io::Result<bool> {
-        let budget_bytes = self.directory.limit_bytes.min(self.directory.measure_free_bytes()?) / 100;
-        Ok(self.directory.metadata_bytes.load(Ordering::Relaxed) > budget_bytes)
+        Ok(self.directory.metadata_bytes.load(Ordering::Relaxed) > self.measure_budget_bytes()?)
+    }
+
+    /// Returns whether the files take at most half of that, so that a further one will not be deleted at once.
+    pub fn has_spare_budget(&self) -> io::Result<bool> {
+        Ok(self.directory.metadata_bytes.load(Ordering::Relaxed) <= self.measure_budget_bytes()? / 2)
+    }
+
+    fn measure_budget_bytes(&self) -> io::Result<u64> {
+        Ok(self.directory.limit_bytes.min(self.directory.measure_free_bytes()?) / 100)
     }
 
     pub fn create_file(&self) -> io::Result<NamedTempFile> {

@@ -1,5 +1,6 @@
 //! Keeps this aggregator's copy of the coordinators' metadata current, and serves it to a recovering leader.
 
+mod clock;
 mod files;
 mod scrub;
 
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+pub use clock::ClockCopy;
 pub use files::read_retired_ca_count;
 use files::{MetadataFiles, append_and_sync};
 use scrub::Scrubber;
@@ -40,6 +42,8 @@ const RECORD_KINDS: [fn(u64) -> MetadataPart; 2] = [|id| MetadataPart::Round(Rou
 const ROUND_KIND: usize = 0;
 const PAGE_KIND: usize = 1;
 const BACKFILL_INTERVAL: Duration = Duration::from_millis(50);
+/// The records beyond `Mirror::list_records` can be many, and must not delay the leader's other reads.
+const SURPLUS_BACKFILL_INTERVAL: Duration = Duration::from_millis(250);
 const READ_BYTES: usize = 64 << 10;
 
 struct Mirror {
@@ -78,7 +82,10 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
             response = call_leader(&node.control, &request) => response?,
             never = mirror.reconcile_records() => match never {},
         };
-        let Response::MetadataHead(head) = response else { continue };
+        let Response::MetadataHead(mut head) = response else { continue };
+        if let Some(time) = head.cluster_time.take() {
+            node.state.lock().clock_copy.record_time(time);
+        }
         node.tls.retire_cas(head.retired_ca_count)?;
         // A registered aggregator without a head has lost its disk, so the first head precedes the registration.
         let (timeline, is_first_head) = (head.position.timeline, mirror.head.is_none());
@@ -211,11 +218,22 @@ impl Mirror {
     async fn reconcile_records(&mut self) -> Infallible {
         if let Some(head) = &self.head {
             let (position, records) = (head.position, self.list_records(head));
+            let older =
+                [(PAGE_KIND, head.actions.indexes.clone()), (ROUND_KIND, head.collect_mirrored_rounds(u64::MAX))];
             let _ = self.trim_surplus_records(self.list_surplus_records(head)).await;
             for (kind, numbers) in records.into_iter().enumerate() {
                 for number in (numbers - &self.records[kind]).into_iter().rev() {
                     let _ = self.fetch_record(kind, number, position).await;
                     sleep(BACKFILL_INTERVAL).await;
+                }
+            }
+            for (kind, numbers) in older {
+                for number in (numbers - &self.records[kind]).into_iter().rev() {
+                    if !self.run_blocking(MetadataFiles::has_spare_budget).await.unwrap_or(false) {
+                        break;
+                    }
+                    let _ = self.fetch_record(kind, number, position).await;
+                    sleep(SURPLUS_BACKFILL_INTERVAL).await;
                 }
             }
         }

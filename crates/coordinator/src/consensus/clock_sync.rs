@@ -44,7 +44,11 @@ impl RaftNode {
     }
 
     /// Sets the clock of a new leader. It waits for a quorum, and for every peer if none of those has a measured time.
-    pub async fn take_over_clock(&self) -> ClockSample {
+    /// If no peer has one either, it calls `fetch_fallback` with the count of estimates.
+    pub async fn take_over_clock<F: Future<Output = Option<ClockSample>>>(
+        &self,
+        fetch_fallback: impl FnOnce(u64) -> F,
+    ) -> ClockSample {
         let membership = self.storage.machine.get_membership();
         let request_from =
             |address: String| async move { request_sample(&mut PeerClient::new(self.peers.clone(), address)).await };
@@ -59,6 +63,10 @@ impl RaftNode {
         {
             is_measured |= sample.as_ref().is_some_and(|sample| sample.reading.is_measured);
             samples.extend(sample);
+        }
+        let ranks = samples.iter().map(|sample| sample.reading.get_rank());
+        if let (estimate_count @ 1.., false) = ranks.fold(self.clock.get_reading().get_rank(), Ord::max) {
+            samples.extend(fetch_fallback(estimate_count).await);
         }
         self.clock.start_leading(samples, self.storage.machine.read_state().get_applied_cluster_time())
     }

@@ -2,18 +2,24 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use serde::de::DeserializeOwned;
+use shardfold_core::cluster::FeatureVersion;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::TimelineId;
 use shardfold_core::protocol::data::DataRequest;
-use shardfold_core::protocol::metadata::MetadataPart;
+use shardfold_core::protocol::metadata::{ClusterTime, MetadataPart};
+use shardfold_core::settings::NodeRole;
 use shardfold_transport::{ExpectedPeer, FrameReader, MAX_CONTROL_MESSAGE_BYTES};
 use tokio::time::timeout;
 
+use crate::clock::{ClockReading, ClockSample, get_boot_time};
 use crate::consensus::RaftNode;
 use crate::storage::decode_record;
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+/// An aggregator that is down delays a leader by this, once after a reboot of all coordinators.
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_REPLY_BYTES: usize = 4096;
 
@@ -54,6 +60,25 @@ pub async fn check_registration(raft_node: &RaftNode, name: &str, boot_id: u64, 
 
 pub async fn is_reachable(raft_node: &RaftNode, name: &str, address: &str) -> bool {
     call_aggregator(raft_node, name, address, DataRequest::GetBootId).await.is_ok()
+}
+
+/// Returns the latest of the aggregators' copies of the cluster clock, because a copy can only be slow.
+pub async fn fetch_clock_sample(raft_node: &RaftNode, estimate_count: u64) -> Option<ClockSample> {
+    let specs: Vec<_> = {
+        let state = raft_node.storage.machine.read_state();
+        let is_supported = state.has_feature_version(FeatureVersion::V5);
+        state.iterate_nodes().filter(|spec| is_supported && spec.role == NodeRole::Aggregator).cloned().collect()
+    };
+    let requested_at = get_boot_time();
+    let calls = specs.into_iter().map(|spec| async move {
+        let request = DataRequest::GetClusterTime { estimate_count };
+        let call = call_aggregator(raft_node, &spec.name, &spec.private_address, request);
+        let (now_ms, _) = timeout(CLOCK_TIMEOUT, call).await.ok()?.ok()?;
+        let reading = ClockReading::from_measured_time(ClusterTime { now_ms, estimate_count });
+        Some(ClockSample { reading, requested_at, received_at: get_boot_time() })
+    });
+    let samples = join_all(calls).await.into_iter().flatten();
+    samples.max_by_key(|sample| i128::from(sample.reading.now_ms) - i128::from(sample.received_at))
 }
 
 /// Fails with `NotFound` if the aggregator has answered, and its file is missing or damaged.

@@ -40,6 +40,8 @@ struct StoredHeads {
     stalled_at: Option<Instant>,
     /// The last round whose end a write quorum has stored, also on an earlier timeline.
     last_ended_round: RoundId,
+    /// The last round whose opening any aggregator has stored.
+    last_opened_round: RoundId,
 }
 
 impl StoredHeads {
@@ -93,6 +95,17 @@ fn reveals_outcome(request: &Request, response: &Response) -> bool {
     }
 }
 
+/// Returns the live round that `response` announces or accepts a site into. A restore must not use its number again.
+fn find_announced_round(request: &Request, response: &Response) -> Option<RoundId> {
+    match (request, response) {
+        (Request::WaitNextRound { .. }, Response::Round(view)) if view.state == RoundState::Open => Some(view.round),
+        (&Request::PollSite { round, .. }, Response::Site(view)) if view.outcome == SiteOutcome::Accepted => {
+            Some(round)
+        }
+        _ => None,
+    }
+}
+
 /// Returns whether `response` stays true if a restore loses every change since the end of `last_ended_round`.
 /// Aggregators that cannot write then still serve their results.
 fn needs_no_later_change(request: &Request, response: &Response, last_ended_round: RoundId) -> bool {
@@ -130,6 +143,7 @@ impl Confirmations {
                 *heads = StoredHeads { timeline, ..Default::default() };
             }
             heads.heads.insert(node.into(), (version, round));
+            heads.last_opened_round = heads.last_opened_round.max(head.last_round);
             let known_round = heads.last_ended_round.max(head.last_confirmed_round);
             let is_quorum = |has_stored: &dyn Fn(&NodeSpec) -> bool| state.is_write_quorum(has_stored);
             heads.last_ended_round = heads.find_stored_value((known_round, round), |head| head.1, is_quorum);
@@ -152,6 +166,12 @@ impl Confirmations {
         if heads.timeline == timeline { heads.last_ended_round } else { RoundId::default() }
     }
 
+    /// A new leader may hear from no write quorum, and sites must still learn of the round before its cutoff.
+    fn is_opening_stored(&self, timeline: TimelineId, round: RoundId) -> bool {
+        let heads = self.0.borrow();
+        heads.timeline == timeline && heads.last_opened_round >= round
+    }
+
     /// Returns `response`, which was built before `head` was read, or else a retryable error.
     pub async fn confirm_response(
         &self,
@@ -166,10 +186,13 @@ impl Confirmations {
         {
             degrade_status(status, UNCONFIRMED_MESSAGE.into());
         }
-        while reveals_outcome(request, &response)
+        let announced_round = find_announced_round(request, &response);
+        while (announced_round.is_some() || reveals_outcome(request, &response))
             && let Err(stalled_at) = self.wait_until_stored(head).await
         {
-            if needs_no_later_change(request, &response, self.get_last_ended_round(head.timeline)) {
+            if needs_no_later_change(request, &response, self.get_last_ended_round(head.timeline))
+                || announced_round.is_some_and(|round| self.is_opening_stored(head.timeline, round))
+            {
                 break;
             }
             if stalled_at.elapsed() > OUTAGE_DURATION || !is_leading() {

@@ -20,6 +20,7 @@ use tokio::sync::{Mutex, Notify, oneshot, watch};
 use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::aggregator_calls::fetch_clock_sample;
 use super::connections::ConnectionTable;
 use super::history_reader::HistoryReader;
 use crate::clock::{ClockSample, get_boot_time, get_wall_time};
@@ -87,7 +88,8 @@ impl Leadership {
                 sleep(RETRY_DELAY).await;
             }
         };
-        let ClockSample { reading, received_at, .. } = raft_node.take_over_clock().await;
+        let ClockSample { reading, received_at, .. } =
+            raft_node.take_over_clock(|estimate_count| fetch_clock_sample(raft_node, estimate_count)).await;
         let clock_offset_ms =
             raft_node.storage.machine.read_state().choose_clock_offset_ms(reading.now_ms, get_wall_time());
         let [now_ms, served_until_ms] =

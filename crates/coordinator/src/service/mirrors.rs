@@ -107,6 +107,7 @@ impl Mirrors {
         let state = machine.read_state();
         let mut head = state.build_metadata_head(authorize_reader(&state, node)?);
         head.last_confirmed_round = self.confirmations.get_last_ended_round(head.position.timeline);
+        head.cluster_time = raft_node.clock.get_reading().get_measured_time();
         Ok(Response::MetadataHead(Box::new(head)))
     }
 

@@ -201,7 +201,9 @@ async fn import_rounds(
 /// Returns whether the readable pages reach back to an action that the state had, or to the cluster's creation.
 async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead, min_version: Version) -> Result<bool> {
     let (raft_node, mut is_complete) = (sources.raft_node, latest.actions.is_complete);
-    let [_, surplus_pages] = &latest.surplus_records;
+    let [_, mut surplus_pages] = latest.surplus_records.clone();
+    // A page is stored before its head.
+    surplus_pages.remove_range(latest.actions.indexes.max().unwrap_or(0)..);
     let last_version = raft_node.storage.machine.read_state().get_last_action_version();
     for index in &latest.actions.indexes | surplus_pages {
         let page: Result<Vec<ActionRecord>> = sources

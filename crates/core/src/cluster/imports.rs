@@ -35,7 +35,8 @@ impl ClusterState {
         // After a merge of diverged logs, two logs with a common timeline can have different rounds under one number.
         let last_shared_round = last_shared_round.filter(|_| self.timelines.fork_count + head.fork_count == 0);
         shared_rounds.remove_range(last_shared_round.unwrap_or_default().0 + 1..);
-        let [surplus_rounds, _] = &head.surplus_records;
+        // A record is stored before its head. `head` does not say that a later round's result is kept, nor was it confirmed.
+        let surplus_rounds = &head.surplus_records[0] & head.collect_mirrored_rounds(u64::MAX);
         (head.collect_mirrored_rounds(MIRRORED_RECORD_COUNT) | surplus_rounds) - shared_rounds
     }
 

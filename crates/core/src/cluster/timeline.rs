@@ -178,6 +178,7 @@ impl ClusterState {
             surplus_records: Default::default(),
             scheduled_at_ms: self.scheduled_at_ms.map(|at_ms| at_ms.saturating_add_signed(-self.clock_offset_ms)),
             last_confirmed_round: RoundId::default(),
+            cluster_time: None,
         }
     }
 

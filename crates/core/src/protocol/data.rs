@@ -37,6 +37,8 @@ pub enum DataRequest {
     Probe,
     /// The reply is the `boot_id` with which this process registers, and the connection ends.
     GetBootId,
+    /// The reply is the time of the cluster clock with this `ClusterTime::estimate_count`, and the connection ends.
+    GetClusterTime { estimate_count: u64 },
     /// For operators. The connection carries the messages of `archive`, for one part.
     Archive,
     /// For operators. The aggregator requests the imported state that it lacks with `ArchiveReply::Missing`.

@@ -55,6 +55,17 @@ pub struct MetadataHead {
     /// Only in a report: the rounds and the pages that the aggregator still has, beyond those that it must store.
     #[serde(default, skip_serializing_if = "are_empty")]
     pub surplus_records: [RoundSet; 2],
+    /// Only in a response. The aggregator keeps it in memory, for coordinators that have all rebooted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster_time: Option<ClusterTime>,
+}
+
+/// A reading of the coordinators' steady clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterTime {
+    pub now_ms: u64,
+    /// How often a leader has started from an estimate. Readings with different counts may differ.
+    pub estimate_count: u64,
 }
 
 fn are_empty(sets: &[RoundSet; 2]) -> bool {
