@@ -13,3 +13,6 @@ still waits repeats it. So is one that has waited for a recovery with other opti
 **Test.** `test_delayed_recovery_does_not_end_a_later_suspension`.
 
 **Cost.** At most one more round trip.
+
+**A weak test.** Without the fix it passed in a third of the runs: the delayed attempts merged the logs, and the cluster was suspended again with the same silent
+aggregator. It now also counts the recoveries in the audit, and failed in 12 of 12 runs without the fix.

@@ -8,6 +8,7 @@ import pytest
 from tests.support.command import EXIT_REFUSED, wait_until
 from tests.support.delay_proxy import DelayProxy
 from tests.support.recovery import (
+    recover_after_all_reports,
     restore_coordinators,
     save_coordinators,
     wait_for_silent_aggregators,
@@ -116,3 +117,8 @@ def test_delayed_recovery_does_not_end_a_later_suspension(start_cluster, workloa
     for proxy in proxies:
         proxy.release()
     wait_for_silent_aggregators(cluster, current_nodes[1:])
+    # A merge can be followed by another suspension with the same silent aggregators, so count the merges too.
+    cluster.spawn_nodes(current_nodes[1:])
+    recover_after_all_reports(cluster)
+    actions = [line.get("action") for line in cluster.run_command("audit", "actions").lines]
+    assert actions.count("recover") == 2, actions
