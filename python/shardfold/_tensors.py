@@ -201,7 +201,7 @@ class HostTensors:
     A tensor on another device is copied to a buffer in host memory, one for each set of tied tensors. A
     target is copied too, because its values are the download's reference. With `skip_frozen`, the frozen
     tensors of `describe_model()` get buffers that are never read or written, and so occupy no memory.
-    `mapped_path` names the file of which contiguous `tensors` are a memory mapping.
+    `mapped_file` is the file of which contiguous `tensors` are a memory mapping.
     """
 
     def __init__(
@@ -211,7 +211,7 @@ class HostTensors:
         is_target: bool = False,
         describe_model: Callable[[], ModelDescription] | None = None,
         skip_frozen: bool = False,
-        mapped_path: Path | None = None,
+        mapped_file: _native.MappedFile | None = None,
     ) -> None:
         self._is_target = is_target
         self._owners: list[Tensor] = []
@@ -223,7 +223,7 @@ class HostTensors:
             check_skipped_memory(name_tensors(tensors), describe_model())
         if any(map(is_on_device, self._torch_tensors.values())):
             self._stage_device_tensors(describe_model() if describe_model else None, skip_frozen)
-        self.native = _native.TensorSet(list(self.views.items()), self._owners, mapped_path)
+        self.native = _native.TensorSet(list(self.views.items()), self._owners, mapped_file)
 
     def _build_view(self, name: object, tensor: Any) -> TensorView:
         if not isinstance(name, str):
@@ -400,12 +400,17 @@ class HostTensors:
             file.truncate(file.tell() + end_offset)
 
 
-def load_pickle_checkpoint(path: Path) -> Tensors:
+def load_pickle_checkpoint(path: Path) -> tuple[Mapping[str, Any], _native.MappedFile]:
     """Maps a file of `torch.save` into memory without running code from it."""
     try:
         import torch
 
-        tensors: Tensors = torch.load(path, "cpu", weights_only=True, mmap=True)
+        with path.open("rb") as file:
+            mapped_file = _native.MappedFile(path, file.fileno())
+            tensors: Tensors = torch.load(path, "cpu", weights_only=True, mmap=True)
+            # `torch.load` opens the path once for the offsets, and again for the values.
+            if not os.path.samestat(os.fstat(file.fileno()), path.stat()):
+                raise OSError("the file was replaced meanwhile")
     except Exception as error:  # A damaged pickle can raise an exception of any class.
         message = f"cannot load {path} with torch.load(weights_only=True): {error}"
         raise InvalidInputError(message, "invalid_file") from error
@@ -413,7 +418,7 @@ def load_pickle_checkpoint(path: Path) -> Tensors:
         subscripts = " or ".join(find_state_dicts(tensors))
         advice = f"; pass torch.load({str(path)!r}, weights_only=True){subscripts}" if subscripts else ""
         raise InvalidInputError(f"{path} holds more than a flat state dict{advice}", "invalid_file")
-    return tensors
+    return name_tensors(tensors), mapped_file
 
 
 def find_state_dicts(checkpoint: Mapping[Any, Any], max_depth: int = 3) -> Iterator[str]:
@@ -434,10 +439,10 @@ def open_update(update: Update) -> Path | HostTensors:
     path = Path(update)
     if path.suffix not in PICKLE_SUFFIXES:
         return path
-    tensors = dict(name_tensors(load_pickle_checkpoint(path)))
+    tensors, mapped_file = load_pickle_checkpoint(path)
     views = HostTensors(tensors).views
     copies = {view: tensors[name].contiguous() for name, view in views.items()}
-    return HostTensors({name: copies[view] for name, view in views.items()}, mapped_path=path)
+    return HostTensors({name: copies[view] for name, view in views.items()}, mapped_file=mapped_file)
 
 
 def convert_update(update: Update) -> Path | _native.TensorSet:

@@ -29,5 +29,6 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(ranks::generate_rank_credentials, module)?)?;
     module.add_class::<client::Client>()?;
     module.add_class::<client::RoundResult>()?;
+    module.add_class::<tensors::MappedFile>()?;
     module.add_class::<tensors::TensorSet>()
 }

@@ -1,6 +1,7 @@
 //! Gives the client's threads access to Python's tensors, for the duration of one call and without the GIL.
 
 use std::collections::{HashMap, HashSet};
+use std::fs::{File, Metadata};
 use std::os::fd::{BorrowedFd, RawFd};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -37,14 +38,45 @@ struct Backup {
     names: HashSet<String>,
 }
 
+/// The file whose memory mapping the views are in. Replacing its path by a rename does not affect it.
+#[pyclass(frozen, module = "shardfold._native")]
+#[derive(Clone)]
+pub struct MappedFile {
+    path: PathBuf,
+    file: Arc<File>,
+    initial_status: Metadata,
+}
+
+#[pymethods]
+impl MappedFile {
+    #[new]
+    fn new(path: PathBuf, descriptor: RawFd) -> PyResult<Self> {
+        // SAFETY: `load_pickle_checkpoint` keeps the file open until this call returns.
+        let file = File::from(unsafe { BorrowedFd::borrow_raw(descriptor) }.try_clone_to_owned()?);
+        Ok(Self { path, initial_status: file.metadata()?, file: Arc::new(file) })
+    }
+}
+
+impl MappedFile {
+    fn check_unchanged(&self) -> Result<()> {
+        let get_version = |status: &Metadata| (status.len(), status.modified().ok());
+        if self.file.metadata().is_ok_and(|status| get_version(&status) == get_version(&self.initial_status)) {
+            return Ok(());
+        }
+        Err(Error::new(
+            ErrorCode::InvalidFile,
+            format!("{}: the file changed while it was in use", self.path.display()),
+        ))
+    }
+}
+
 /// Named views, and the object that keeps their memory allocated.
 #[pyclass(frozen, module = "shardfold._native")]
 pub struct TensorSet {
     views: Vec<(String, TensorView)>,
     /// For each view, whether a download has written to it. Tied views share the flag.
     modified_flags: Vec<Arc<AtomicBool>>,
-    /// The file whose memory mapping the views are in.
-    mapped_path: Option<PathBuf>,
+    mapped_file: Option<MappedFile>,
     backup: Mutex<Option<Arc<Backup>>>,
     /// All ranks have agreed that a download into their views has succeeded.
     pub is_agreed: Arc<AtomicBool>,
@@ -54,11 +86,12 @@ pub struct TensorSet {
 #[pymethods]
 impl TensorSet {
     #[new]
-    #[pyo3(signature = (views, owner, mapped_path=None))]
-    fn new(views: Vec<(String, TensorView)>, owner: Py<PyAny>, mapped_path: Option<PathBuf>) -> Self {
+    #[pyo3(signature = (views, owner, mapped_file=None))]
+    fn new(views: Vec<(String, TensorView)>, owner: Py<PyAny>, mapped_file: Option<PyRef<'_, MappedFile>>) -> Self {
+        let mapped_file = mapped_file.map(|file| file.clone());
         let mut flag_by_view: HashMap<_, Arc<AtomicBool>> = HashMap::new();
         let modified_flags = views.iter().map(|(_, view)| flag_by_view.entry(view).or_default().clone()).collect();
-        Self { views, modified_flags, mapped_path, backup: Mutex::default(), is_agreed: Arc::default(), _owner: owner }
+        Self { views, modified_flags, mapped_file, backup: Mutex::default(), is_agreed: Arc::default(), _owner: owner }
     }
 
     /// Makes a download save what it overwrites of `names` in the empty file `descriptor`, which is in `directory`.
@@ -112,7 +145,7 @@ impl Lease<'_> {
             let memory = memories.entry(view).or_insert_with(|| {
                 Arc::new(LeasedMemory {
                     memory: view.build_memory(),
-                    mapped_path: self.set.mapped_path.clone(),
+                    mapped_file: self.set.mapped_file.clone(),
                     is_valid: self.is_valid.clone(),
                     is_modified: self.set.modified_flags[index].clone(),
                     backup: backup
@@ -136,7 +169,7 @@ impl Drop for Lease<'_> {
 
 struct LeasedMemory {
     memory: StridedMemory,
-    mapped_path: Option<PathBuf>,
+    mapped_file: Option<MappedFile>,
     is_valid: Arc<RwLock<bool>>,
     is_modified: Arc<AtomicBool>,
     /// With the index of this view.
@@ -153,7 +186,7 @@ impl LeasedMemory {
 impl RangeSource for LeasedMemory {
     fn read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let _guard = self.lock_lease()?;
-        if let Some(path) = &self.mapped_path {
+        if let Some(MappedFile { path, .. }) = self.mapped_file.as_ref() {
             return self.memory.read_mapped_bytes(offset as usize, buffer).map_err(|error| {
                 Error::new(
                     ErrorCode::InvalidFile,
@@ -164,6 +197,10 @@ impl RangeSource for LeasedMemory {
         // SAFETY: A valid lease borrows the `TensorSet`, whose owner keeps the memory allocated.
         unsafe { self.memory.read_bytes(offset as usize, buffer) };
         Ok(())
+    }
+
+    fn check_unchanged(&self) -> Result<()> {
+        self.mapped_file.as_ref().map_or(Ok(()), MappedFile::check_unchanged)
     }
 }
 

@@ -9,6 +9,7 @@ import pytest
 from flwr.app import Array, ArrayRecord, Context, Error, Message, MetricRecord, RecordDict
 from flwr.serverapp.strategy import DifferentialPrivacyClientSideFixedClipping
 from flwr.supercore.task_identity import TaskIdentity
+from safetensors.numpy import save_file
 from support import TIMEOUT_SECONDS, wait_until
 
 import shardfold
@@ -127,6 +128,34 @@ def test_resumed_run_has_the_order_of_the_initial_arrays(cluster):
     cluster.connect_operator().publish(arrays, new_layout=True)
     grid.run_strategy(arrays, 1)
     assert list(grid.run_strategy({}, 1).items()) == [("encoder", 3), ("head", 1)]
+
+
+def test_resumed_run_omits_the_frozen_arrays_that_the_last_run_omitted(cluster):
+    def increment_first_array(arrays):
+        name = next(iter(arrays))
+        return {name: arrays[name] + 1}
+
+    operator, grid = cluster.connect_operator(), LocalGrid(cluster, increment_first_array)
+    operator.publish(arrays := build_ones("body", "head"), freeze="body")
+    assert grid.run_strategy(arrays, 1) == {"body": 1, "head": 1}
+    assert grid.run_strategy(build_ones("head"), 1) == {"head": 2}
+    assert grid.run_strategy({}, 1) == {"head": 3}
+    assert grid.run_strategy({}, 1, array_names=["head", "body"]) == {"head": 4, "body": 1}
+
+
+def test_resumed_run_omits_the_tied_names_that_the_last_run_omitted(cluster, tmp_path):
+    save_file(build_ones("embedding"), path := tmp_path / "tied.safetensors", {"head": "embedding"})
+    cluster.connect_operator().publish(path, new_layout=True)
+    grid = LocalGrid(cluster, lambda arrays: {"embedding": arrays["embedding"] + 1})
+    assert grid.run_strategy(build_ones("embedding"), 1) == {"embedding": 2}
+    assert grid.run_strategy({}, 1) == {"embedding": 3}
+
+
+def test_evaluation_without_a_recorded_order_needs_array_names(cluster):
+    cluster.connect_operator().publish(build_ones("weight", "bias"), new_layout=True)
+    strategy = ShardfoldFedAvg(profile=cluster.operator_profile, fraction_train=0.0)
+    with pytest.raises(shardfold.InvalidInputError, match="pass array_names="):
+        strategy.start(LocalGrid(cluster, lambda _: {}), ArrayRecord(), 1)
 
 
 def test_run_without_a_recorded_order_takes_that_of_the_replies(cluster):

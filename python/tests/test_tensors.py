@@ -74,6 +74,21 @@ def test_pickle_that_is_truncated_during_its_upload_is_an_invalid_file(operator,
         )
 
 
+def test_pickle_that_is_overwritten_before_its_offer_is_an_invalid_file(operator, tmp_path):
+    def load_and_overwrite(path):
+        loaded = load_pickle_checkpoint(path)
+        torch.save(build_model(5).state_dict(), path)
+        return loaded
+
+    torch.save(build_model(4).state_dict(), path := tmp_path / "model.pt")
+    os.utime(path, (1, 1))
+    with (
+        patch("shardfold._tensors.load_pickle_checkpoint", load_and_overwrite),
+        pytest.raises(shardfold.InvalidInputError, match=r"model\.pt: the file changed"),
+    ):
+        operator.publish(path)
+
+
 def test_pickle_is_read_by_a_process_that_has_dropped_its_privileges(operator, tmp_path):
     def publish_without_privileges():
         # The new user cannot open the file or the profile.

@@ -86,10 +86,18 @@ def find_stored_names(
     return stored_names
 
 
+def encode_stored_names(stored_names: Mapping[str, str], model: ModelDescription) -> str:
+    """Returns the value of `ORDER_KEY`. A frozen tensor that the arrays omit maps to null."""
+    omitted_names = sorted(index_specs(model).keys() - set(stored_names.values()))
+    return json.dumps({**stored_names, **dict.fromkeys(omitted_names)})
+
+
 def read_stored_names(model: ModelDescription) -> dict[str, str] | None:
     """Returns what an earlier run has recorded, unless the model's tensors have changed since."""
-    stored_names: dict[str, str] = json.loads(model["metadata"].get(ORDER_KEY, "{}"))
-    return stored_names if set(stored_names.values()) == index_specs(model).keys() else None
+    recorded: dict[str, str | None] = json.loads(model["metadata"].get(ORDER_KEY, "{}"))
+    stored_names = {name: stored_name for name, stored_name in recorded.items() if stored_name is not None}
+    omitted_names = (recorded.keys() - stored_names.keys()) & {spec["name"] for spec in model["frozen"]}
+    return stored_names if {*stored_names.values(), *omitted_names} == index_specs(model).keys() else None
 
 
 def has_evident_order(names: Collection[str]) -> bool:
@@ -98,10 +106,13 @@ def has_evident_order(names: Collection[str]) -> bool:
 
 
 def build_resumed_names(model: ModelDescription, tied: Mapping[str, str]) -> dict[str, str]:
-    """Like `find_stored_names`, for a run without initial arrays."""
+    """Like `find_stored_names`, for a run without initial arrays. `tied` is the strategy's argument."""
+    if recorded := read_stored_names(model):
+        return {**recorded, **tied}
+    tied = {**model["tied"], **tied}
     # Flower names the arrays of a list "0", "1" and so on.
     names = sorted([*index_specs(model), *tied], key=lambda name: (len(name), name))
-    return (read_stored_names(model) or {}) | {name: tied.get(name, name) for name in names}
+    return {name: tied.get(name, name) for name in names}
 
 
 def fetch_record(client: Client, round: int, stored_names: Mapping[str, str]) -> ArrayRecord:

@@ -1,6 +1,5 @@
 """The ServerApp's side."""
 
-import json
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack, suppress
@@ -23,6 +22,7 @@ from shardfold.flower._records import (
     OUTAGE_TIMEOUT,
     RECORD_KEY,
     build_resumed_names,
+    encode_stored_names,
     fetch_record,
     find_stored_names,
     has_evident_order,
@@ -41,6 +41,13 @@ def _end_round(operator: Operator, round: int, is_hidden: bool) -> None:
     if is_hidden:
         with suppress(ShardfoldError):
             operator.delete_round(round)
+
+
+def _build_order_error() -> ShardfoldError:
+    return build_argument_error(
+        "initial_arrays is empty, the cluster's model records no order of the arrays, and the nodes' "
+        "replies show none; pass array_names= to the strategy, with the names in the app's order"
+    )
 
 
 def _has_moments(view: RoundView) -> bool:
@@ -147,10 +154,10 @@ class ShardfoldFedAvg(FedAvg):
             stored = view_record(arrays, self._stored_names, arrays if self._adds_noise else tied)
             base = self._publish_arrays(stored, model)
         else:
-            self._stored_names = build_resumed_names(model, tied)
+            self._stored_names = build_resumed_names(model, self.tied)
             self._is_order_presumed = self.array_names is None and read_stored_names(model) is None
             if self.array_names is not None:
-                self._reorder_names(self.array_names)
+                self._select_names(self.array_names, model)
             base = self._find_latest_visible_round()
         self._set_base(base, arrays)
         return base
@@ -163,36 +170,42 @@ class ShardfoldFedAvg(FedAvg):
                 with suppress(AbortedError):
                     self._waiting_operator.wait_for_round(item["round"])
 
-    def _reorder_names(self, names: list[str]) -> None:
-        if sorted(names) != sorted(self._stored_names):
-            differences = sorted(self._stored_names.keys() ^ set(names))
+    def _select_names(self, names: list[str], model: ModelDescription) -> None:
+        """Like initial arrays, `names` can omit frozen tensors and tied names."""
+        known = {name: name for name in index_specs(model)} | self._stored_names | self._declared_ties
+        missing = {spec["name"] for spec in model["tensors"]} - {known.get(name) for name in names}
+        differences = sorted(missing | (set(names) - known.keys()))
+        if differences or len(set(names)) < len(names):
             raise build_argument_error(
-                f"array_names must have each tensor and tied name of the cluster's model once, but differs "
-                f"in {differences[:8] or 'a repeated name'}"
+                f"array_names must have each updated tensor of the cluster's model once, and otherwise only "
+                f"frozen or tied names, but differs in {differences[:8] or 'a repeated name'}"
             )
-        self._stored_names = {name: self._stored_names[name] for name in names}
+        self._stored_names = {name: known[name] for name in names}
 
     def _adopt_order(self, reports: list[Mapping[str, Any]]) -> None:
         """A reply in the order of its message shows nothing: the app may read by position and copy names."""
         report = next((report for report in reports if not report.get("is-echo")), None)
         if report is None:
             self._round_cleanup.close()
-            raise build_argument_error(
-                "initial_arrays is empty, the cluster's model records no order of the arrays, and the nodes' "
-                "replies show none; pass array_names= to the strategy, with the names in the app's order"
-            )
+            raise _build_order_error()
         # A node of release 0.4.0 reports no ties.
-        self._stored_names |= dict(zip(report["names"], report.get("stored-names", ()), strict=False))
-        self._reorder_names(report["names"])
+        names = report["names"]
+        stored_names = report.get("stored-names") or [self._stored_names[name] for name in names]
+        self._stored_names = dict(zip(names, stored_names, strict=True))
 
     def _publish_arrays(self, stored: Mapping[str, Any], model: ModelDescription) -> int:
         """Also records the order of the arrays, if a resumed run would otherwise not know it."""
-        resumed_names = build_resumed_names(model, self._declared_ties)
+        resumed_names = build_resumed_names(model, self.tied)
         is_same_order = list(resumed_names.items()) == list(self._stored_names.items())
         is_known = self._base is not None or read_stored_names(model) or has_evident_order(resumed_names)
-        # A change of the metadata needs the frozen tensors.
-        is_recorded = not (is_same_order and is_known) and stored.keys() == index_specs(model).keys()
-        metadata = {ORDER_KEY: json.dumps(self._stored_names)} if is_recorded else {}
+        omitted_names = {spec["name"] for spec in model["frozen"]} - stored.keys()
+        metadata = {}
+        # A change of the metadata needs the frozen tensors. They are fetched only to replace another record.
+        if not (is_same_order and is_known) and (not omitted_names or read_stored_names(model)):
+            metadata[ORDER_KEY] = encode_stored_names(self._stored_names, model)
+            if omitted_names:
+                _, latest = self._waiting_operator.fetch_arrays(progress=False)
+                stored = {**stored, **{name: latest[name] for name in omitted_names}}
         change = {"is_new_layout": False, "freeze_globs": [], "copy_globs": [], "metadata": metadata}
         return self._waiting_operator._upload(
             stored, None, False, "publish", change=change, until="committed"
@@ -372,6 +385,11 @@ class ShardfoldFedAvg(FedAvg):
         messages = list(super().configure_evaluate(server_round, ArrayRecord(), config, grid))
         if messages:
             settings = self._build_settings(arrays)
+            if self._is_order_presumed and not has_evident_order(self._stored_names):
+                if self.fraction_train == 0:
+                    raise _build_order_error()
+                log(WARNING, "Skipping the evaluation: no node has replied with the order of the arrays")
+                return []
             for message in messages:
                 message.content[RECORD_KEY] = settings
         return messages

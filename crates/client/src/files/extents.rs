@@ -255,7 +255,7 @@ impl RangeSource for ExtentSource {
     fn check_unchanged(&self) -> Result<()> {
         self.storages.iter().try_for_each(|storage| match storage {
             Storage::File(file) => file.check_unchanged(),
-            Storage::Memory(_) => Ok(()),
+            Storage::Memory(source) => source.check_unchanged(),
         })
     }
 
