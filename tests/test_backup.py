@@ -81,6 +81,12 @@ def test_restore_by_root_gives_its_files_to_the_service_user(start_cluster, work
     assert {path.stat().st_uid for path in [directory, *directory.rglob("*")]} == {service_user}
 
 
+def test_backup_does_not_replace_a_pipe(cluster):
+    os.mkfifo(path := cluster.get_output_path(".backup"))
+    cluster.run_command("backup", "create", path).expect_error(EXIT_USAGE, "not a regular file")
+    assert path.is_fifo()
+
+
 def test_coordinator_that_was_not_restored_joins_the_restored_ones(cluster, workload):
     backup_path = create_backup(cluster)
     workload.run_round(cluster)

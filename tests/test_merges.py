@@ -152,6 +152,31 @@ def test_no_other_aggregator_is_removed_while_some_are_skipped(cluster):
     cluster.run_command("node", "remove", node).expect_success()
 
 
+def test_merge_drains_the_removed_holders_of_a_round_that_both_logs_keep(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, slices=1)
+    round_number = workload.run_round(cluster)
+    for _ in range(3):
+        cluster.run_command("node", "add", cluster.directory).expect_success()
+    period = LostPeriod(cluster)
+    cluster.start_nodes(*period.stale_nodes)
+    for node in period.stale_nodes:
+        cluster.run_command("node", "drain", node, "--wait").expect_success()
+        cluster.kill_nodes(node)
+    for node in period.stale_nodes:
+        wait_until(
+            lambda node=node: cluster.run_command("node", "remove", node),
+            f"removal of {node}",
+            lambda result: result.exit_code == 0,
+        )
+    period.restore_without_current_nodes()
+    for node in period.current_nodes:
+        for path in cluster.get_data_directory(node).glob("sums/*"):
+            path.unlink()
+    workload.check_output(cluster.fetch_round(round_number))
+    period.recover_with_current_nodes()
+    workload.check_output(cluster.fetch_round(round_number))
+
+
 def test_merge_that_drains_every_aggregator_keeps_the_slices(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, aggregators=4, slices=1)
     period = LostPeriod(cluster)

@@ -248,9 +248,8 @@ impl ClusterState {
                     // The lost log has added the others again, or removed them.
                     self.timelines.deferred_removals.clear();
                 }
-                let has_own_rounds =
-                    has_forked && !self.collect_kept_rounds().is_subset(&(&head.rounds.kept - discarded));
-                self.defer_removals(&mut configuration, has_own_rounds, &recovery.further_nodes);
+                let has_own_copies = has_forked && !self.collect_kept_rounds().is_empty();
+                self.defer_removals(&mut configuration, has_own_copies, &recovery.further_nodes);
                 self.restore_max_staleness(head.live_round.as_ref().map(|round| round.update_rules.max_staleness));
             }
             self.merge_timelines(&head, &configuration.timelines);
@@ -337,12 +336,12 @@ impl ClusterState {
         self.deleted_rounds |= deleted - self.collect_kept_rounds();
     }
 
-    /// Takes the removals of aggregators out of `other`. The lost log checked them only against its own rounds, and each
-    /// aggregator that has run with this log or a further one may have the last copies of the others.
-    fn defer_removals(&mut self, other: &mut Configuration, has_own_rounds: bool, further_nodes: &BTreeSet<NodeName>) {
+    /// Takes the removals of aggregators out of `other`. The lost log checked them only against its own rounds and
+    /// holders. Each aggregator that has run with this log or a further one may have the last copies of any kept round.
+    fn defer_removals(&mut self, other: &mut Configuration, has_own_copies: bool, further_nodes: &BTreeSet<NodeName>) {
         let is_deferred = |name: &NodeName| match self.nodes.get(name) {
             Some(node) if node.spec.role != NodeRole::Aggregator => false,
-            Some(_) if has_own_rounds && !self.timelines.skipped_log.has_aggregator(name) => true,
+            Some(_) if has_own_copies && !self.timelines.skipped_log.has_aggregator(name) => true,
             _ => further_nodes.contains(name),
         };
         let (deferred, removed): (BTreeSet<_>, _) =

@@ -57,6 +57,9 @@ async fn create_backup(path: &Path, context: &Context) -> Result<u64> {
     let profile = Profile::load(context.get_profile_path()?)?;
     let client = context.create_client()?;
     let build_error = |error: std::io::Error| build_file_error("write", path, error);
+    if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        return Err(build_file_error("write", path, "it is not a regular file"));
+    }
     let target = path.canonicalize().or_else(|_| std::path::absolute(path)).map_err(build_error)?;
     let directory = target.with_file_name("");
     let mut file = tempfile::NamedTempFile::new_in(&directory).map_err(build_error)?;
