@@ -83,7 +83,7 @@ pub struct PlanArguments {
     #[arg(long, value_name = "COUNT", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..))]
     disk_iops: u32,
     /// What one aggregator core receives and folds, without the costs of each block and of the disk
-    #[arg(long, value_name = "RATE", default_value = "950MB/s", value_parser = parse_rate)]
+    #[arg(long, value_name = "RATE", default_value = "700MB/s", value_parser = parse_rate)]
     thread_rate: u64,
     /// The fraction of blocks that lose a packet while an aggregator's link is congested
     #[arg(long, value_name = "FRACTION", default_value_t = 0.03, value_parser = parse_fraction)]
