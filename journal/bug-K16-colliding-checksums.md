@@ -18,7 +18,7 @@ sum replaces a copy with another digest.
 Replacing one of the copies in the live round was rejected: an acceptance that is in flight may count it, and would commit with one copy.
 
 **Tests.** `test_two_sums_under_one_name_abort_the_round` in tests/test_update_identity.py, and
-`repair_a_committed_sum_over_a_copy_with_another_digest` in the leader's unit tests.
+`repair_a_committed_sum_over_a_copy_with_another_digest` in the leader's unit tests. Each fails without its rule.
 
 **Cost.** Such a site can abort a round in which a slice moves, where it could stall it.
 
@@ -47,7 +47,7 @@ Replacing one of the copies in the live round was rejected: an acceptance that i
 **Cost.** Aggregators take 36% more CPU time: 2.61 s (2.56 to 2.70) instead of 1.92 (1.85 to 2.18) for `bench --sites 16 --update-size 128MB --aggregators 2 --no-compression`, in three
 alternating runs on four busy cores with AVX-512. A CPU-bound period grows with it ([K8](bug-K8-period-exceeds-20-minutes.md)), and was not measured again.
 A site also sends each aggregator 32 bytes for each slice of the model, again when that aggregator gets a further slice, and hashes each block that it reads for a mask.
-`plan`'s default `--thread-rate` does not include the hashing. A site that has offered with 0.5.0 cannot resume with an earlier client.
+`plan`'s default `--thread-rate` fell from 950 to 700 MB/s, and its period of `production-slow` rose from 25.3 to 28.4 minutes. A site that has offered with 0.5.0 cannot resume with an earlier client.
 
 ## What is open
 

@@ -14,6 +14,6 @@
 
 **Failed attempt.** Refilling the first pass's streams before all others still left 2 or 3 reclaims where there had been 3 or 4, so it was not kept.
 
-**Test.** `admit_no_input_that_the_next_shrink_discards` and `read_more_adjacent_entries_than_one_system_call_takes`. The slow round itself has none.
+**Test.** `admit_no_input_that_the_next_shrink_discards` and `read_more_adjacent_entries_than_one_system_call_takes`. Each fails with its fix reverted. The slow round itself has none.
 
 **Cost.** None measured.
