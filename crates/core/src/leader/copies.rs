@@ -204,8 +204,10 @@ impl Planner<'_> {
                         aggregators.count_spare_bytes(aggregator).saturating_sub(reserved_bytes)
                     }
                 };
-                let has_space = free_bytes >= ordered_bytes
-                    && aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit(round_size);
+                // The slice limit is for the live round's slices, and a repair adds none.
+                let has_memory = matches!(purpose, Purpose::Repair { .. })
+                    || aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit(round_size);
+                let has_space = free_bytes >= ordered_bytes && has_memory;
                 (Some(index) == preferred || has_space)
                     && self.can_receive(index, key, digest)
                     && !transfer.destinations.contains(&index)

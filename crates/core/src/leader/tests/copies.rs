@@ -123,3 +123,15 @@ fn repair_a_committed_sum_over_a_copy_with_another_digest() {
     let digests: Vec<_> = harness.get_assignment(1).copies.iter().map(|order| order.sum.digest).collect();
     assert_eq!(digests, [Digest::default()]);
 }
+
+#[test]
+fn repair_during_a_round_that_fills_the_slice_limit() {
+    let mut harness = Harness::new(2, 2, 166);
+    harness.scripts.iter_mut().for_each(|script| script.resources.memory_limit_bytes = 64_000_000);
+    harness.run_round();
+    harness.start_round(None);
+    harness.scripts[1].sums.clear();
+    harness.run_for(1000);
+    let rounds: Vec<_> = harness.get_assignment(1).copies.iter().map(|order| order.sum.key.name.round).collect();
+    assert_eq!(rounds, [RoundId(1)]);
+}
