@@ -166,7 +166,7 @@ impl Simulation {
         command: Command,
         tag: Option<RequestTag>,
     ) -> Result<Outcome> {
-        if self.config.is_traced && matches!(command, Command::DropSites { .. }) {
+        if self.config.is_traced && matches!(command, Command::DropSites { .. } | Command::Abort { .. }) {
             self.trace_aggregators();
         }
         let state = &mut self.control.state;
