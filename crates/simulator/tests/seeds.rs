@@ -91,6 +91,12 @@ fn keep_a_site_with_a_slower_uplink_at_max_ingress() {
     run_seed(16_569).unwrap();
 }
 
+/// The only copy of the base is on an aggregator that has not reported since it received it.
+#[test]
+fn keep_the_round_while_a_silent_aggregator_has_its_base() {
+    run_seed(23_394).unwrap();
+}
+
 #[test]
 fn repeat_a_run_exactly() {
     for seed in 0..20 {

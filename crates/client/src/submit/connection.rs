@@ -19,10 +19,10 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
-use super::payload::{CHUNK_BYTES, ConnectionResult, Disconnect, PayloadSender};
+use super::payload::{ConnectionResult, Disconnect, PayloadSender};
 use super::prepare::count_update_bytes;
 use super::session::Session;
-use crate::client::{MAX_DATA_MESSAGE_BYTES, choose_chunk_bytes};
+use crate::client::MAX_DATA_MESSAGE_BYTES;
 use crate::reference::UploadEncoder;
 use crate::stripes::StripedStream;
 
@@ -267,8 +267,7 @@ async fn handle_commands(
                 if slice.0 < geometry.slice_count
                     && first_block.saturating_add(block_count) <= geometry.get_block_count(slice) =>
             {
-                let run_length =
-                    (choose_chunk_bytes(limiter, CHUNK_BYTES) as usize / geometry.get_max_block_bytes()).max(1);
+                let run_length = (sender.chunk_bytes as usize / geometry.get_max_block_bytes()).max(1);
                 let end = first_block + block_count;
                 for start in (first_block..end).step_by(run_length) {
                     let blocks = start..end.min(start + run_length as u32);

@@ -12,7 +12,7 @@ use shardfold_core::ids::SliceIndex;
 use shardfold_core::pooled_buffer::PooledBuffer;
 use shardfold_core::protocol::data::{UploadCompression, UploadReply};
 use shardfold_core::rebase::LaneMask;
-use shardfold_transport::{FrameWriter, LinkMeter, RateLimiter};
+use shardfold_transport::{FrameWriter, LinkMeter, RateLimiter, read_tcp_info};
 
 use super::session::Session;
 use crate::client::choose_chunk_bytes;
@@ -20,13 +20,26 @@ use crate::parallel::run_blocking;
 use crate::reference::UploadEncoder;
 
 /// A connection holds this much plaintext while it sends, and none while it is idle.
-pub(super) const CHUNK_BYTES: u64 = 128 << 10;
+const CHUNK_BYTES: u64 = 128 << 10;
 /// A chunk with its frame and record overhead. One write for each wakes the aggregator half as often as the default.
 const WRITE_BYTES: usize = CHUNK_BYTES as usize + 1024;
 /// A larger payload is written from its own buffer, because its copy would cost more than its system call.
 const MAX_QUEUED_BYTES: usize = 64 << 10;
 /// A `ContentHashes` message has under 2 KiB.
 const MAX_QUEUED_HASH_MESSAGE_COUNT: usize = MAX_QUEUED_BYTES / 2048;
+/// A larger segment than a jumbo frame is on loopback.
+const MAX_NETWORK_SEGMENT_BYTES: u64 = 9000;
+/// A chunk grows to a full segment only if the rate limit still allows this many in a second.
+const MIN_CHUNKS_PER_SECOND: u64 = 4;
+
+/// Smaller chunks than a segment would pass a path that loses the full segments of all other sites, and so hide that loss.
+fn choose_upload_chunk_bytes(limiter: &RateLimiter, writer: &FrameWriter) -> u64 {
+    let segment_bytes = read_tcp_info(writer.get_socket()).map_or(0, |info| u64::from(info.tcpi_snd_mss));
+    let full_bytes = segment_bytes.next_power_of_two();
+    let can_fill_segment = segment_bytes <= MAX_NETWORK_SEGMENT_BYTES
+        && limiter.get_rate().is_none_or(|rate| rate >= MIN_CHUNKS_PER_SECOND * full_bytes);
+    choose_chunk_bytes(limiter, CHUNK_BYTES).max(if can_fill_segment { full_bytes } else { 0 })
+}
 
 /// Why a connection ended.
 pub(super) enum Disconnect {
@@ -48,6 +61,8 @@ pub(super) type ConnectionResult<T> = Result<T, Disconnect>;
 /// Small replies are queued until they fill a chunk. Otherwise each would cost a packet and a turn at the rate limiter.
 pub(super) struct PayloadSender<'a> {
     pub writer: &'a mut FrameWriter,
+    /// The most payload that is written in one turn at the rate limiter.
+    pub chunk_bytes: u64,
     session: &'a Session,
     limiter: &'a RateLimiter,
     /// The payload that the writer has queued, and the rate limit has yet to count.
@@ -60,7 +75,8 @@ pub(super) struct PayloadSender<'a> {
 impl<'a> PayloadSender<'a> {
     pub fn new(session: &'a Session, limiter: &'a RateLimiter, writer: &'a mut FrameWriter) -> Self {
         writer.set_write_bytes(WRITE_BYTES);
-        Self { writer, session, limiter, queued_bytes: 0, prepaid_bytes: 0, link: LinkMeter::default() }
+        let chunk_bytes = choose_upload_chunk_bytes(limiter, writer);
+        Self { writer, chunk_bytes, session, limiter, queued_bytes: 0, prepaid_bytes: 0, link: LinkMeter::default() }
     }
 
     pub fn is_compression_due(&self, compression: UploadCompression) -> bool {
@@ -92,7 +108,7 @@ impl<'a> PayloadSender<'a> {
     /// Waits for the rate of bytes that are yet to be encoded, so that no buffer leaves the core's cache during a wait.
     /// What their encoding saves remains for the next bytes.
     async fn prepay_rate(&mut self, byte_count: u64) {
-        let byte_count = byte_count.min(choose_chunk_bytes(self.limiter, CHUNK_BYTES));
+        let byte_count = byte_count.min(self.chunk_bytes);
         self.acquire_rate(byte_count as usize).await;
         self.prepaid_bytes += byte_count;
     }
@@ -112,7 +128,7 @@ impl<'a> PayloadSender<'a> {
     pub async fn send_blocks(&mut self, slice: SliceIndex, blocks: Range<u32>, has_more: bool) -> ConnectionResult<()> {
         let (first_block, block_count) = (blocks.start, blocks.end - blocks.start);
         self.writer.queue_message(&UploadReply::Blocks { slice, first_block, block_count })?;
-        let (range, chunk_bytes) = (self.get_input_range(slice, blocks), choose_chunk_bytes(self.limiter, CHUNK_BYTES));
+        let (range, chunk_bytes) = (self.get_input_range(slice, blocks), self.chunk_bytes);
         for offset in range.clone().step_by(chunk_bytes as usize) {
             let chunk = offset..range.end.min(offset + chunk_bytes);
             let has_more = (has_more || chunk.end < range.end) && self.limiter.get_rate().is_none();
@@ -184,7 +200,7 @@ impl<'a> PayloadSender<'a> {
     async fn send_reply(&mut self, reply: &UploadReply, bytes: &[u8], payload_bytes: usize) -> ConnectionResult<()> {
         self.writer.queue_message(reply)?;
         let (mut sent_count, count_payload) = (0, |wire_count| (wire_count * payload_bytes / bytes.len()) as u64);
-        let chunk_bytes = choose_chunk_bytes(self.limiter, CHUNK_BYTES);
+        let chunk_bytes = self.chunk_bytes;
         for chunk in bytes.chunks(chunk_bytes as usize) {
             let is_queued = chunk.len() <= MAX_QUEUED_BYTES && self.queued_bytes + (chunk.len() as u64) < chunk_bytes;
             if is_queued {

@@ -215,8 +215,10 @@ impl LiveState {
         let is_lost = |&(key, digest): &_| aggregators.iterate_valid_copies(key, digest).next().is_none();
         let lost_key = inputs.flat_map(iterate_digests).find(is_lost).map(|(key, _)| key);
         self.input_missing_since = lost_key.map(|_| self.input_missing_since.unwrap_or(now));
-        let SumKey { name, slice } =
-            lost_key.filter(|_| self.input_missing_since.is_some_and(|at| now - at >= LOSS_CONFIRMATION_MS))?;
+        // Under overload a silent aggregator stays up, and may have received a copy since its last report.
+        let confirmed_at = aggregators.iterate_entries().map(|(_, entry)| entry.reported_at).min()?;
+        let is_confirmed = self.input_missing_since.is_some_and(|at| confirmed_at >= at + LOSS_CONFIRMATION_MS);
+        let SumKey { name, slice } = lost_key.filter(|_| is_confirmed)?;
         let sum = if name.round == self.round {
             "the accepted partial sum".into()
         } else {

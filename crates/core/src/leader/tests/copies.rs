@@ -115,6 +115,24 @@ fn abort_for_a_lost_base_only_after_every_aggregator_has_indexed_it() {
 }
 
 #[test]
+fn keep_the_round_while_a_silent_aggregator_may_have_received_the_base() {
+    let mut harness = Harness::new(2, 2, 2);
+    harness.run_round();
+    harness.fixture.commit(Command::OpenRollback { request_id: u64::MAX, base: RoundId(1) });
+    for script in &mut harness.scripts {
+        script.cold.indexed_rounds.insert(1);
+        script.sums.clear();
+        script.is_starved = true;
+    }
+    harness.run_for(1000);
+    for (is_silent, duration_ms) in [(true, 10_000), (false, 1000)] {
+        harness.scripts[1].is_silent = is_silent;
+        harness.run_for(duration_ms);
+        assert_eq!(harness.fixture.get_round().is_live(), is_silent);
+    }
+}
+
+#[test]
 fn repair_a_committed_sum_over_a_copy_with_another_digest() {
     let mut harness = Harness::new(2, 2, 1);
     harness.run_round();
