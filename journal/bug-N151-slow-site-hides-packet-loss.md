@@ -10,8 +10,9 @@ At an MTU of 1,500, the same holds below 102 kB/s.
 
 **Fix.** A chunk fills at least one segment, so the slow site's payloads are lost too.
 
-**Limit.** A site that cannot send four such chunks in a second keeps its small ones: below 8 kB/s at an MTU of 1,500, and below 66 kB/s at 9,000.
+**Open.** A site that cannot send four such chunks in a second keeps its small ones: below 8 kB/s at an MTU of 1,500, and below 66 kB/s at 9,000.
+Its turns at many aggregators would otherwise be further apart than the site timeout.
 
-**Test.** tests/test_lost_packets.py, `test_slow_site_does_not_hide_an_aggregator_that_loses_large_packets`.
+**Test.** tests/test_lost_packets.py, `test_slow_site_does_not_hide_an_aggregator_that_loses_large_packets`. The expected failure is in tests/known_issues/test_lost_packets.py.
 
 **Cost.** It needs the new client. Such a site sends in bursts of up to 250 ms instead of 20 ms.

@@ -161,18 +161,23 @@ def test_rate_limited_last_site_survives_the_return_of_slices_to_a_lossy_aggrega
     assert list_failures([submit], 120) == []
 
 
-def test_slow_site_does_not_hide_an_aggregator_that_loses_large_packets(start_cluster, tmp_path):
-    """Site 1 sends less than a segment in 20 ms, and needs 27 s. Site 2 starts after the fault."""
-    workload = Workload(tmp_path / "updates", [1, 2], element_count=1_000_003)
+def lose_large_packets_beside_a_slow_site(start_cluster, workload, max_rate):
+    """Site 1 sends less than a segment in 20 ms. Site 2 starts after the fault of aggregator-0."""
     options = {"aggregators": 4, "coordinators": 1, "slices": 8, "site_timeout": "10s"}
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, **options)
     cluster.network.set_mtu(9000)
     public_port = get_public_port(cluster, "aggregator-0")
     round_number = cluster.open_round(pass_size=1)
-    submits = workload.start_submits(cluster, round_number, [1], max_rate="150kB/s")
+    submits = workload.start_submits(cluster, round_number, [1], max_rate=max_rate)
     submits[1].wait_for_bytes_sent(100_000)
     cluster.network.drop_large_packets("unused", [public_port], "receive", 8500)
     submits[2] = workload.start_submit(cluster, 2, round_number)
+    return cluster, round_number, submits
+
+
+def test_slow_site_does_not_hide_an_aggregator_that_loses_large_packets(start_cluster, tmp_path):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=1_000_003)
+    cluster, round_number, submits = lose_large_packets_beside_a_slow_site(start_cluster, workload, "150kB/s")
     workload.check_commit(cluster, round_number, submits)
     assert any("aggregator-0 is excluded" in line for line in read_coordinator_logs(cluster))
 
