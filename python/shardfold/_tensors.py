@@ -12,7 +12,6 @@ import sys
 import tempfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias, Union
 
@@ -292,45 +291,44 @@ class HostTensors:
                 self._buffers[name] = buffer
                 self.views[name] = self._build_torch_view(name, buffer)
 
-    @contextmanager
     def write_values(
-        self, round: int, has_backup: bool, run_on_ranks: Callable[[Callable[[], None]], object]
-    ) -> Iterator[None]:
-        """Surrounds the download of `round`, and copies its values to the devices.
+        self,
+        round: int,
+        has_backup: bool,
+        run_on_ranks: Callable[[Callable[[], None]], object],
+        download: Callable[[], object],
+        on_complete: Callable[[], None],
+    ) -> None:
+        """Calls `download` for `round`, and copies its values to the devices.
 
         With `has_backup`, an exception leaves the old values or, once all are verified, the new ones.
-        `run_on_ranks` calls a function, and raises its error on all ranks.
+        `on_complete` reports the latter. `run_on_ranks` calls a function, and raises its error on all ranks.
         """
         # A device keeps the old values of any other tensor until the round is verified.
         shared_names = {name for group in self.shared_groups for name in group}
-        is_whole = False
-
-        def finish_copies(error: BaseException, names: set[str]) -> None:
-            nonlocal is_whole
-            self._copy_to_devices(names)
-            error.add_note(f"The target of fetch_into holds all of round {round}.")
-            is_whole = True
-
+        is_verified = is_whole = False
         try:
             try:
                 run_on_ranks(lambda: self._start_backup(shared_names) if has_backup else None)
-                yield
+                download()
                 self._copy_to_devices(shared_names)
                 self._check_shared_buffers()
+                is_verified = True
+                self._copy_to_devices(self.views.keys() - shared_names)
+                on_complete()
             except BaseException as error:
                 # The other ranks keep the round, so restoring this one's shards would mix two models.
-                if self.native.has_agreed_round() and not isinstance(error, InvalidInputError):
-                    finish_copies(error, set(self.views))
+                if is_verified or (
+                    self.native.has_agreed_round() and not isinstance(error, InvalidInputError)
+                ):
+                    self._copy_to_devices(set(self.views))
+                    on_complete()
+                    is_whole = True
                     raise
                 self.native.end_backup(True)
                 if has_backup:
                     self._copy_to_devices(shared_names)
                     is_whole = True
-                raise
-            try:
-                self._copy_to_devices(self.views.keys() - shared_names)
-            except BaseException as error:
-                finish_copies(error, self.views.keys() - shared_names)
                 raise
         except BaseException as error:
             if not is_whole and self.native.list_modified_names():
@@ -340,8 +338,10 @@ class HostTensors:
                 )
             raise
         finally:
-            self.native.end_backup(False)
-            self._mark_modified()
+            try:
+                self.native.end_backup(False)
+            finally:
+                self._mark_modified()
 
     def _start_backup(self, shared_names: set[str]) -> None:
         device_names = {name for name, tensor in self._torch_tensors.items() if is_on_device(tensor)}

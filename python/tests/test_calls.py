@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -23,6 +24,7 @@ from support import (
     assert_same_tensors,
     build_model,
     run_round,
+    wait_until,
 )
 
 import shardfold
@@ -185,6 +187,34 @@ def test_interrupted_fetch_into_restores_its_target(operator, device):
         operator.fetch_into(target, max_rate="200kB/s", progress=interrupt_after_half)
     assert_same_tensors({name: tensor.cpu() for name, tensor in target.items()}, build_model(2).state_dict())
     assert not hasattr(error.value, "__notes__")
+
+
+@pytest.mark.parametrize("function", ["_tensors.HostTensors._mark_modified", "client._site.watch_storages"])
+def test_fetch_into_that_is_interrupted_at_its_end_says_that_it_wrote_the_round(operator, function):
+    round = operator.publish(build_model(1).state_dict())["round"]
+    target = build_model(2).state_dict()
+    with (
+        patch(f"shardfold.{function}", side_effect=KeyboardInterrupt),
+        pytest.raises(KeyboardInterrupt) as error,
+    ):
+        operator.fetch_into(target)
+    assert_same_tensors(target, build_model(1).state_dict())
+    assert error.value.__notes__ == [f"The target of fetch_into holds all of round {round}."]
+
+
+def test_fetch_waits_for_the_end_of_an_interrupted_one_to_its_output(operator, tmp_path):
+    round, futures = operator.publish(build_model(1).state_dict())["round"], []
+    path, has_started = tmp_path / "output.safetensors", threading.Event()
+
+    def interrupt_after_second_start(progress):
+        if progress.transferred_bytes:
+            futures.append(executor.submit(operator.fetch, path, progress=lambda _: has_started.set()))
+            wait_until(lambda: has_started.is_set() or futures[0].done())
+            raise KeyboardInterrupt
+
+    with ThreadPoolExecutor(1) as executor, pytest.raises(KeyboardInterrupt):
+        operator.fetch(path, max_rate="50kB/s", progress=interrupt_after_second_start)
+    assert futures[0].result() == round
 
 
 def test_fetch_into_without_a_directory_for_the_old_values_writes_nothing(operator, tmp_path, monkeypatch):

@@ -367,23 +367,39 @@ class Client:
         check_fsdp1_copies(target)
         reshard_fsdp2_modules(target)
         tied, names = dict(sorted((tied or {}).items())), list(name_tensors(target))
-        with self._start_collective(target, group) as collective:
-            if collective:
-                arguments = {"round": round, "after": after, "skip_frozen": skip_frozen, "tied": tied}
-                collective.check_equal_arguments("download", lambda: encode_arguments(arguments))
+        written_rounds: list[int] = []
+        try:
+            with self._start_collective(target, group) as collective:
+                if collective:
+                    arguments = {"round": round, "after": after, "skip_frozen": skip_frozen, "tied": tied}
+                    collective.check_equal_arguments("download", lambda: encode_arguments(arguments))
+                    if tied:
+                        names = list(
+                            chain(*collective.exchange.gather_results("the name exchange", names.copy))
+                        )
+                result = self._find_common_result(collective, round, after, timeout)
+                result = result.skip_frozen_tensors() if skip_frozen else result
                 if tied:
-                    names = list(chain(*collective.exchange.gather_results("the name exchange", names.copy)))
-            result = self._find_common_result(collective, round, after, timeout)
-            result = result.skip_frozen_tensors() if skip_frozen else result
-            if tied:
-                check_ties(tied, names, self.describe_model(result.round))
-                result = result.add_ties(tied)
-            written_names = self._write_result(
-                result, target, collective, max_rate, progress, reference, skip_frozen, restore_on_error
-            )
-        storages = watch_storages(target, written_names)
-        del target, collective
-        check_storages(storages)
+                    check_ties(tied, names, self.describe_model(result.round))
+                    result = result.add_ties(tied)
+                written_names = self._write_result(
+                    result,
+                    target,
+                    collective,
+                    max_rate,
+                    progress,
+                    reference,
+                    skip_frozen,
+                    restore_on_error,
+                    lambda: written_rounds.append(result.round),
+                )
+            storages = watch_storages(target, written_names)
+            del target, collective
+            check_storages(storages)
+        except BaseException as error:
+            if written_rounds:
+                error.add_note(f"The target of fetch_into holds all of round {written_rounds[0]}.")
+            raise
         return result.round
 
     def _write_result(
@@ -396,6 +412,7 @@ class Client:
         reference: Update | None = None,
         skip_frozen: bool = False,
         has_backup: bool = False,
+        on_complete: Callable[[], None] = lambda: None,
     ) -> set[str]:
         """Returns the names of the tensors that it has written."""
         describe_model = partial(self.describe_model, result.round)
@@ -410,8 +427,9 @@ class Client:
         run_on_ranks = (
             partial(collective.exchange.gather_results, "the backup") if collective else operator.call
         )
-        with opening as native_target, tensors.write_values(result.round, has_backup, run_on_ranks):
-            self._download(result, native_target, max_rate, progress, reference, groups)
+        with opening as native_target:
+            download = partial(self._download, result, native_target, max_rate, progress, reference, groups)
+            tensors.write_values(result.round, has_backup, run_on_ranks, download, on_complete)
         return tensors.native.list_modified_names()
 
     def _fetch_new(

@@ -34,7 +34,7 @@ use self::local::{has_layout, open_reference};
 pub(crate) use self::transfer::get_key;
 use self::transfer::{Destination, PIN_RENEWAL_INTERVAL, Transfer};
 use crate::client::{Client, expect_response};
-use crate::files::{StagedOutput, bind_targets, check_skipped_tensors};
+use crate::files::{StagedOutput, bind_targets, check_skipped_tensors, lock_output};
 use crate::model::append_frozen_tensors;
 use crate::parallel::run_blocking;
 use crate::progress::{Phase, Progress};
@@ -163,9 +163,12 @@ impl Client {
         let content_id = Digest::hash_parts(&[&result.download.layout_id.0, &slice_digests.concat()]);
         let (path, layout, round) = (output.to_owned(), result.layout.clone(), result.round);
         let skipped = result.model.frozen.clone().filter(|_| result.is_skipping_frozen());
+        let output_lock = lock_output(output).await;
         let open_output = move || {
             skipped.map_or(Ok(()), |frozen| check_skipped_tensors(&path, &layout, &frozen.layout))?;
-            StagedOutput::open(&path, &layout, round, content_id)
+            let mut staged = StagedOutput::open(&path, &layout, round, content_id)?;
+            staged.output_lock = Some(output_lock);
+            Ok(staged)
         };
         let staged = Arc::new(run_blocking(open_output).await?);
         let writing = async {

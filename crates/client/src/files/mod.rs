@@ -9,6 +9,7 @@ mod extents;
 pub mod formats;
 mod npz;
 mod output;
+mod output_locks;
 mod rank_files;
 pub(crate) mod region;
 mod staging;
@@ -28,6 +29,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 
 pub(crate) use self::binding::iterate_tied_names;
+pub(crate) use self::output_locks::lock_output;
 pub(crate) use self::staging::StagedOutput;
 pub use self::targets::bind_targets;
 pub use self::tensor_set::TensorSet;

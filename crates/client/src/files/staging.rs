@@ -41,6 +41,8 @@ pub(crate) struct StagedOutput {
     progress_file: File,
     /// The slices that an earlier process reported as written.
     pub resumable_slices: BTreeSet<SliceIndex>,
+    /// From `lock_output`. It is dropped after `progress_file`.
+    pub output_lock: Option<tokio::sync::OwnedMutexGuard<()>>,
 }
 
 impl StagedOutput {
@@ -110,7 +112,16 @@ impl StagedOutput {
         };
         let data_directory = staging_directory.join(data_name);
         let (files, resumable_slices) = Default::default();
-        Ok(Self { path, staging_directory, data_directory, plan, files, progress_file, resumable_slices })
+        Ok(Self {
+            path,
+            staging_directory,
+            data_directory,
+            plan,
+            files,
+            progress_file,
+            resumable_slices,
+            output_lock: None,
+        })
     }
 
     /// Removes the data directories of other processes. Each is renamed first, so that its process cannot commit a part.
