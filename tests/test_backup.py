@@ -11,6 +11,7 @@ from tests.support.recovery import (
     recover_after_all_reports,
     restore_coordinators,
     save_coordinators,
+    wait_for_silent_aggregators,
     wait_for_stored_actions,
     wait_for_stored_heads,
     wait_for_warning,
@@ -222,6 +223,53 @@ def test_recovery_does_not_commit_a_round_whose_record_precedes_its_head(start_c
     cluster.spawn_nodes(aggregators)
     recover_after_all_reports(cluster)
     assert cluster.show_round(round_number)["state"] == "aborted"
+
+
+@pytest.mark.parametrize("earlier_file", ["head", "configuration", "actions-0"])
+def test_change_beyond_the_stored_head_has_both_its_effect_and_its_record_or_a_gap(
+    start_cluster, workload, earlier_file
+):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2)
+    snapshots, aggregators = save_coordinators(cluster), cluster.list_nodes("aggregator")
+    directories = [cluster.get_data_directory(node) / "metadata" for node in aggregators]
+
+    def revoke_site(site):
+        cluster.run_command("site", "revoke", site).expect_success()
+        for node in aggregators:
+            wait_for_stored_actions(cluster, node)
+
+    revoke_site(4)
+    paths = [directory / name for directory in directories for name in ("head", earlier_file)]
+    contents = {path: path.read_bytes() for path in paths}
+    revoke_site(3)
+    cluster.kill_nodes(*cluster.list_nodes())
+    # Each part is read at another time, and a change can come between any two.
+    for path, content in contents.items():
+        path.write_bytes(content)
+    restore_coordinators(cluster, snapshots)
+    cluster.spawn_nodes(aggregators)
+    has_gap = bool(recover_after_all_reports(cluster)["action_gaps_at_ms"])
+    is_revoked = cluster.run_command("round", "list", site=3).exit_code == EXIT_REFUSED
+    is_recorded = {"site": 3} in [
+        line.get("parameters") for line in cluster.run_command("audit", "actions").lines
+    ]
+    assert (is_revoked, is_recorded, has_gap) == {
+        "head": (True, True, False),
+        "configuration": (False, False, False),
+        "actions-0": (True, False, True),
+    }[earlier_file]
+
+
+def test_concurrent_recoveries_begin_one_timeline(cluster, workload):
+    snapshots = save_coordinators(cluster)
+    workload.run_round(cluster)
+    cluster.kill_nodes("aggregator-0")
+    restore_coordinators(cluster, snapshots)
+    wait_for_silent_aggregators(cluster, ["aggregator-0"])
+    for command in [cluster.start_command("recover", "--skip-silent") for _ in range(12)]:
+        command.wait_for_exit().expect_success()
+    actions = [line.get("action") for line in cluster.run_command("audit", "actions").lines]
+    assert [action for action in actions if action in ("recover", "begin")] == ["recover"]
 
 
 def test_restore_keeps_old_records_after_every_aggregator_was_replaced(start_cluster, workload):

@@ -197,13 +197,14 @@ impl Mirror {
         // The stored head stays valid if a read fails, because these parts are renamed only after the last one.
         let configuration = (self.configuration != Some(head.configuration)).then_some(MetadataPart::Configuration);
         let mut fetched = Vec::new();
-        for part in pages.iter().map(MetadataPart::Actions).chain(configuration) {
+        // Each read gets the leader's current state. In this order the pages have the actions behind the configuration.
+        for part in configuration.into_iter().chain(pages.iter().map(MetadataPart::Actions)) {
             fetched.push((part, self.fetch_part(part, head.position).await?));
         }
         if is_merged {
             self.delete_records(self.list_surplus_records(&head)).await?;
         }
-        for (part, file) in fetched {
+        for (part, file) in fetched.into_iter().rev() {
             self.persist_part(part, file).await?;
         }
         self.records[PAGE_KIND] |= pages;

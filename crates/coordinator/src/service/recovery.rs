@@ -9,12 +9,12 @@ use shardfold_core::cluster::{Command, Configuration, PositionReports, TimelineC
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, RoundId, RoundSet, TimelineId, Version};
-use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart, RecoveryOptions};
+use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart, Position, RecoveryOptions};
 use shardfold_core::protocol::records::ActionRecord;
 
 use super::aggregator_calls::{is_reachable, read_part};
 use super::history_reader::HistoryReader;
-use super::restore_check::{format_silent_names, propose_command, propose_command_as};
+use super::restore_check::{format_silent_names, has_begun_timeline, propose_command, propose_command_as};
 use crate::clock::get_wall_time;
 use crate::consensus::{Continuity, RaftNode};
 
@@ -22,6 +22,8 @@ use crate::consensus::{Continuity, RaftNode};
 pub struct Findings {
     pub reports: PositionReports,
     pub continuity: Continuity,
+    /// The timeline at its election.
+    pub timeline: TimelineId,
     /// A connected node that cannot apply the entries of a recovery.
     pub outdated_node: Option<NodeName>,
 }
@@ -63,7 +65,7 @@ impl Sources<'_> {
 
 pub async fn recover_state(
     raft_node: Arc<RaftNode>,
-    Findings { mut reports, continuity, outdated_node }: Findings,
+    Findings { mut reports, continuity, timeline, outdated_node }: Findings,
     caller: Identity,
     options: RecoveryOptions,
 ) -> Result<()> {
@@ -73,6 +75,10 @@ pub async fn recover_state(
     lost_logs.iter().try_for_each(|(_, configuration)| configuration.get_revocations().check_identity(&caller))?;
     let skipped: BTreeSet<_> = {
         let state = machine.read_state();
+        // A concurrent request has ended the check. The aggregators have moved on since `reports`.
+        if has_begun_timeline(&state, timeline) {
+            return Ok(());
+        }
         let silent = reports.list_silent_aggregators(&state, &lost_logs);
         if !silent.is_empty() && !options.skip_silent {
             let message = format!(
@@ -107,7 +113,8 @@ pub async fn recover_state(
             // An export may have reached any version of a further log, which lacks these actions.
             let further = lost_logs[index + 1..].iter().map(|(head, _)| head.get_export_limit());
             let min_version = further.max().map_or(Version::default(), |version| Version(version.0 + 1));
-            recovery.has_action_gap |= !import_actions(&mut sources, latest, min_version).await?;
+            recovery.has_action_gap |=
+                !import_actions(&mut sources, latest, configuration.find_last_entry(latest), min_version).await?;
         }
         if let Some((latest, configuration)) = &mut recovery.source {
             merge_diverged_actions(&raft_node, latest, configuration).await?;
@@ -198,9 +205,16 @@ async fn import_rounds(
     Ok(failures.into_iter().map(|(id, _)| id).filter(|id| latest.rounds.committed.contains(id.0)).collect())
 }
 
-/// Returns whether the readable pages reach back to an action that the state had, or to the cluster's creation.
-async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead, min_version: Version) -> Result<bool> {
+/// Returns whether the readable pages reach back to an action that the state had, or to the cluster's creation, and
+/// forward to `last_entry`. Later actions have no effect on the recovered state.
+async fn import_actions(
+    sources: &mut Sources<'_>,
+    latest: &MetadataHead,
+    last_entry: Position,
+    min_version: Version,
+) -> Result<bool> {
     let (raft_node, mut is_complete) = (sources.raft_node, latest.actions.is_complete);
+    let mut has_last_entry = last_entry == latest.position;
     let [_, mut surplus_pages] = latest.surplus_records.clone();
     // A page is stored before its head.
     surplus_pages.remove_range(latest.actions.indexes.max().unwrap_or(0)..);
@@ -213,6 +227,11 @@ async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead, min_ve
             .await?;
         is_complete &= page.is_ok();
         for action in page.unwrap_or_default() {
+            let version = action.entry.filter(|entry| entry.timeline == last_entry.timeline).map(|entry| entry.version);
+            has_last_entry |= version >= Some(last_entry.version);
+            if version > Some(last_entry.version) {
+                continue;
+            }
             let command = {
                 let state = raft_node.storage.machine.read_state();
                 // The lost log may have moved a known action behind unreadable ones.
@@ -227,7 +246,7 @@ async fn import_actions(sources: &mut Sources<'_>, latest: &MetadataHead, min_ve
         // No index says which pages followed one this old.
         is_complete &= latest.actions.indexes.contains(index);
     }
-    Ok(is_complete)
+    Ok(is_complete && has_last_entry)
 }
 
 /// Follows `import_actions`. Adds to `configuration` the changes that only the lost log's actions record.

@@ -35,6 +35,8 @@ const LISTED_NAME_COUNT: usize = 8;
 pub struct RestoreCheck {
     raft_node: Arc<RaftNode>,
     started_at: Instant,
+    /// The timeline at `started_at`.
+    timeline: TimelineId,
     continuity: parking_lot::Mutex<Continuity>,
     reports: watch::Sender<PositionReports>,
     recoveries: Mutex<Recoveries>,
@@ -84,6 +86,11 @@ pub fn format_silent_names(specs: &[&NodeSpec], reports: &PositionReports) -> St
     }
 }
 
+/// Returns whether `state` serves on a later timeline than `previous`.
+pub fn has_begun_timeline(state: &ClusterState, previous: TimelineId) -> bool {
+    state.get_head_position().timeline != previous && state.get_suspension().is_none()
+}
+
 impl RestoreCheck {
     /// Returns `None` if the coordinator, which was just elected, may lead at once. `is_confirmed` is about this term.
     pub async fn start_if_needed(raft_node: &Arc<RaftNode>, is_confirmed: bool) -> Option<Self> {
@@ -93,6 +100,7 @@ impl RestoreCheck {
         (is_suspended || continuity != Continuity::Confirmed).then(|| Self {
             raft_node: raft_node.clone(),
             started_at: Instant::now(),
+            timeline: raft_node.storage.machine.read_state().get_head_position().timeline,
             continuity: continuity.into(),
             reports: Default::default(),
             recoveries: Mutex::new(Recoveries { running: None, decided_at_ms: get_boot_time() }),
@@ -124,16 +132,12 @@ impl RestoreCheck {
 
     async fn review_reports(&self, raft: &Raft) -> bool {
         let machine = &self.raft_node.storage.machine;
-        let timeline = machine.read_state().get_head_position().timeline;
         let (mut reports, mut logged_error) = (self.reports.subscribe(), None);
         while raft.is_leader() {
-            if self.is_confirmed() {
+            if !has_begun_timeline(&machine.read_state(), self.timeline) && self.is_confirmed() {
                 let _ = propose_command(&self.raft_node, TimelineCommand::Begin(TimelineId(rand::random()))).await;
             }
-            let has_begun = |state: &ClusterState| {
-                state.get_head_position().timeline != timeline && state.get_suspension().is_none()
-            };
-            if has_begun(&machine.read_state()) {
+            if has_begun_timeline(&machine.read_state(), self.timeline) {
                 self.raft_node.confirm_log().await;
                 return true;
             }
@@ -231,7 +235,12 @@ impl RestoreCheck {
         let start_task = || {
             let outdated = collect_hellos().into_iter().find(|(_, hello)| hello.feature_version < FeatureVersion::V5);
             let (reports, continuity) = (self.reports.borrow().clone(), *self.continuity.lock());
-            let findings = Findings { reports, continuity, outdated_node: outdated.map(|(name, _)| name) };
+            let findings = Findings {
+                reports,
+                continuity,
+                timeline: self.timeline,
+                outdated_node: outdated.map(|(name, _)| name),
+            };
             let task = tokio::spawn(recover_state(self.raft_node.clone(), findings, caller.clone(), options));
             (options, AbortOnDropHandle::new(task))
         };

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Access, ClusterState, Configuration};
+use super::{Access, ClusterState, Configuration, FeatureVersion};
 use crate::identity::Identity;
 use crate::ids::SiteId;
 use crate::protocol::metadata::Position;
@@ -65,8 +65,8 @@ fn select_admissions<'a>(
     changes.iter().filter_map(select_admission).collect()
 }
 
-fn list_changes(access: &Access, is_shared: impl Fn(Position) -> bool) -> Vec<&Change> {
-    access.events.iter().filter(|event| !is_shared(event.entry)).map(|event| &event.change).collect()
+fn list_changes(access: &Access, is_shared: impl Fn(&AccessEvent) -> bool) -> Vec<&Change> {
+    access.events.iter().filter(|event| !is_shared(event)).map(|event| &event.change).collect()
 }
 
 impl ClusterState {
@@ -79,8 +79,14 @@ impl ClusterState {
     /// Call it before the timelines are merged.
     pub(super) fn find_lost_revocations(&self, other: &Configuration) -> LostRevocations {
         let own = self.build_configuration();
-        let own_changes = list_changes(&own.access, |entry| other.has_reached(entry));
-        let other_changes = list_changes(&other.access, |entry| self.has_reached(entry));
+        // An earlier recovery may have merged an event beyond its head, which no log has reached.
+        let is_merged = |access: &Access, event: &AccessEvent| {
+            self.has_feature_version(FeatureVersion::V5) && access.events.contains(event)
+        };
+        let own_changes =
+            list_changes(&own.access, |event| other.has_reached(event.entry) || is_merged(&other.access, event));
+        let other_changes =
+            list_changes(&other.access, |event| self.has_reached(event.entry) || is_merged(&own.access, event));
         let all_changes = [list_changes(&own.access, |_| false), other_changes.clone()].concat();
         let (mut lost, mut unauthorized) = (LostRevocations::default(), Vec::new());
         for (changes, first, second) in [(own_changes, &own, other), (other_changes, other, &own)] {

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::tests::{Fixture, get_name};
-use super::{Command, FeatureVersion, History, MemoryHistory, TimelineCommand};
+use super::{Command, FeatureVersion, History, MemoryHistory, Outcome, TimelineCommand};
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, TimelineId, Version};
-use crate::protocol::metadata::PositionReport;
+use crate::protocol::access::AccessChange;
+use crate::protocol::metadata::{MetadataHead, PositionReport};
 
 pub(crate) fn copy_fixture(fixture: &Fixture) -> Fixture {
     let mut state = fixture.state.clone();
@@ -56,7 +57,11 @@ pub(crate) fn skip_aggregator(restored: &mut Fixture) {
 }
 
 pub(crate) fn merge_log(restored: &mut Fixture, lost: &Fixture) {
-    let (head, mut configuration) = (lost.state.build_metadata_head(String::new()), lost.state.build_configuration());
+    merge_stored_log(restored, lost, lost.state.build_metadata_head(String::new()));
+}
+
+fn merge_stored_log(restored: &mut Fixture, lost: &Fixture, head: MetadataHead) {
+    let mut configuration = lost.state.build_configuration();
     let report = PositionReport { stored: Some(head.clone()), ..Default::default() }.into();
     commit_timeline(restored, TimelineCommand::Suspend { node: get_name(0), report });
     for id in restored.state.list_lost_rounds(&head, &configuration).into_iter().map(RoundId) {
@@ -204,4 +209,28 @@ fn recovered_removal_stays_unconfirmed() {
     assert!(!is_first_domain_enough(&restored));
     restored.commit(Command::ConfirmRemoval { node: get_name(4) });
     assert!(is_first_domain_enough(&restored));
+}
+
+#[test]
+fn merge_revokes_no_operator_for_a_renewal_beyond_an_earlier_head() {
+    let change_access = |caller, change| Command::ChangeAccess { caller, change };
+    let mut first = Fixture::new(1, 2, 2);
+    let mut lost = copy_fixture(&first);
+    first.commit(set_site_timeout(21_000));
+    let head = first.state.build_metadata_head(String::new());
+    first.commit(change_access(Identity::FIRST_OPERATOR, AccessChange::RenewOperator));
+    merge_stored_log(&mut lost, &first, head);
+
+    let renewal = lost.apply(change_access(Identity::FIRST_OPERATOR, AccessChange::RenewOperator));
+    let (Ok(Outcome::Generation(generation)), Identity::Operator { name, .. }) = (renewal, Identity::FIRST_OPERATOR)
+    else {
+        panic!("the renewal has no generation")
+    };
+    let operator = Identity::build_operator(&name, generation);
+    lost.commit(change_access(operator.clone(), AccessChange::ConfirmRenewal));
+    let mut restored = copy_fixture(&lost);
+    lost.commit(set_site_timeout(22_000));
+    skip_aggregator(&mut restored);
+    merge_log(&mut restored, &lost);
+    assert!(!restored.state.revocations.is_revoked(&operator));
 }

@@ -50,6 +50,13 @@ impl Configuration {
         self.timelines.has_reached(position, Version(u64::MAX))
     }
 
+    /// Returns the last entry whose effect a recovery takes from this or from `head`. This is read later than its head.
+    pub fn find_last_entry(&self, head: &MetadataHead) -> Position {
+        let Timelines { current, configuration_changed_at, .. } = self.timelines;
+        let is_later = current != head.position.timeline || configuration_changed_at > head.position.version;
+        if is_later { Position { timeline: current, version: configuration_changed_at } } else { head.position }
+    }
+
     pub fn get_revocations(&self) -> &Revocations {
         &self.revocations
     }
