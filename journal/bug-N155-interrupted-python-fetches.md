@@ -12,4 +12,11 @@ instead would delay Ctrl-C by a sync of the whole output.
 **Test.** `test_fetch_into_that_is_interrupted_at_its_end_says_that_it_wrote_the_round` and `test_fetch_waits_for_the_end_of_an_interrupted_one_to_its_output` in
 python/tests/test_calls.py.
 
-**Cost.** A second thread's fetch to the same path waits instead of failing. An interrupt during the final sync can still be followed by the rename of the whole output.
+**Cost.** A second thread's fetch to the same path waits instead of failing.
+
+## Two more remains of an interrupted fetch
+
+| Symptom | Fix | Test |
+|---|---|---|
+| The output was replaced after the call had ended, when its sync returned | A cancellation during the sync leaves the output staged. One during the rename itself still gives the whole round | `keep_the_old_output_after_a_cancellation_during_the_sync` in crates/client/src/files/tests.rs |
+| A process that was forked during the fetch kept its lock | The lock is released explicitly. After a kill of the parent, it lasts until the fork exits | `test_fork_during_a_fetch_does_not_keep_its_lock` |

@@ -217,6 +217,25 @@ def test_fetch_waits_for_the_end_of_an_interrupted_one_to_its_output(operator, t
     assert futures[0].result() == round
 
 
+def test_fork_during_a_fetch_does_not_keep_its_lock(operator, tmp_path):
+    round, path = operator.publish(build_model(1).state_dict())["round"], tmp_path / "output.safetensors"
+    child = multiprocessing.get_context("fork").Process(
+        target=time.sleep, args=[TIMEOUT_SECONDS], daemon=True
+    )
+
+    def fork_and_interrupt(progress):
+        if progress.transferred_bytes:
+            child.start()
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        operator.fetch(path, max_rate="50kB/s", progress=fork_and_interrupt)
+    try:
+        assert operator.fetch(path) == round
+    finally:
+        child.kill()
+
+
 def test_fetch_into_without_a_directory_for_the_old_values_writes_nothing(operator, tmp_path, monkeypatch):
     operator.publish(build_model(1).state_dict())
     target = build_model(2).state_dict()

@@ -307,6 +307,17 @@ def test_run_goes_on_without_a_revoked_site(cluster):
     assert grid.run_strategy(build_ones("student"), 2, min_sites=1) == {"student": 3}
 
 
+def test_last_change_of_a_result_is_published_without_an_evaluation(cluster):
+    class DoublingFedAvg(ShardfoldFedAvg):
+        def aggregate_train(self, server_round, replies):
+            arrays, metrics = super().aggregate_train(server_round, replies)
+            return build_record({name: 2 * array.numpy() for name, array in arrays.items()}), metrics
+
+    grid = LocalGrid(cluster, lambda _: {})
+    assert grid.run_strategy(build_ones("student"), 2, DoublingFedAvg) == {"student": 4}
+    assert grid.run_strategy({}, 1) == {"student": 4}
+
+
 def test_changed_result_does_not_reset_the_optimizer_state(cluster):
     class ResettingAdam(ShardfoldFedAdam):
         def aggregate_train(self, server_round, replies):

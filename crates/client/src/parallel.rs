@@ -15,7 +15,7 @@ pub(crate) fn unwrap_join<T>(joined: std::result::Result<Result<T>, JoinError>) 
     })
 }
 
-fn build_cancelled_error() -> Error {
+pub(crate) fn build_cancelled_error() -> Error {
     Error::new(ErrorCode::Unavailable, "the call was cancelled")
 }
 

@@ -382,6 +382,9 @@ class ShardfoldFedAvg(FedAvg):
     ) -> Iterable[Message]:
         """Tells the sampled nodes which round to fetch."""
         self._finish_round(arrays)
+        # A wrapper may have changed the last round's result, which no later call publishes.
+        if self._base is not None:
+            self._publish_if_changed(arrays)
         messages = list(super().configure_evaluate(server_round, ArrayRecord(), config, grid))
         if messages:
             settings = self._build_settings(arrays)

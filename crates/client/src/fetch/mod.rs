@@ -184,9 +184,12 @@ impl Client {
             self.download_slices(result, plan, staged.clone(), Some(staged.clone()), options).await.map(|()| true)
         };
         let is_written = writing.await;
+        let cancellation = tokio_util::sync::CancellationToken::new();
+        let _cancel_on_drop = cancellation.clone().drop_guard();
         run_blocking(move || {
             let is_current = is_written == Ok(false);
-            let outcome = is_written.and_then(|is_written| if is_written { staged.commit() } else { Ok(()) });
+            let outcome =
+                is_written.and_then(|is_written| if is_written { staged.commit(&cancellation) } else { Ok(()) });
             if is_current || outcome.as_ref().is_err_and(|error| !error.code.is_retryable()) {
                 staged.discard();
             }

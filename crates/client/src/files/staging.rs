@@ -18,11 +18,13 @@ use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, Result};
 use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::Layout;
+use tokio_util::sync::CancellationToken;
 
 use super::build_file_error;
 use super::checkpoint::CheckpointDirectory;
 use super::direct::DirectFile;
 use super::output::{OutputPlan, PlannedFile};
+use crate::parallel::build_cancelled_error;
 use crate::source::{RangeSink, RangeSource};
 
 const PROGRESS_FORMAT_VERSION: u32 = 2;
@@ -169,8 +171,12 @@ impl StagedOutput {
             .map_err(|error| build_write_error(&self.path, error))
     }
 
-    /// Syncs the output and renames it into position.
-    pub fn commit(&self) -> Result<()> {
+    /// Syncs the output and renames it into position. After a `cancellation` during the sync, it stays staged.
+    pub fn commit(&self, cancellation: &CancellationToken) -> Result<()> {
+        self.files.iter().try_for_each(DirectFile::finish).map_err(|error| build_write_error(&self.path, error))?;
+        if cancellation.is_cancelled() {
+            return Err(build_cancelled_error());
+        }
         self.move_into_position().map_err(|error| build_write_error(&self.path, error))?;
         self.discard();
         Ok(())
@@ -189,7 +195,6 @@ impl StagedOutput {
     }
 
     fn move_into_position(&self) -> io::Result<()> {
-        self.files.iter().try_for_each(DirectFile::finish)?;
         if !self.data_directory.exists() {
             return Err(io::Error::other("another fetch has removed its staged files"));
         }
@@ -227,6 +232,13 @@ impl StagedOutput {
             ignore_not_found(fs::remove_file(self.path.join(name)))?;
         }
         sync_directory(&self.path)
+    }
+}
+
+impl Drop for StagedOutput {
+    /// Closing the file would not release its lock while a fork, such as a data loader's process, has the descriptor.
+    fn drop(&mut self) {
+        _ = self.progress_file.unlock();
     }
 }
 

@@ -11,6 +11,7 @@ use shardfold_core::error::{ErrorCode, Result};
 use shardfold_core::ids::RoundId;
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::Layout;
+use tokio_util::sync::CancellationToken;
 
 use super::*;
 use crate::source::{RangeSink, RangeSource};
@@ -60,7 +61,7 @@ fn write_output(path: &Path, layout: &Layout, bytes: &[u8]) -> Result<()> {
     for (index, chunk) in bytes.chunks(50_001).enumerate().rev() {
         output.write_range(index as u64 * 50_001, chunk)?;
     }
-    output.commit()
+    output.commit(&CancellationToken::new())
 }
 
 fn list_names(directory: &Path) -> Vec<String> {
@@ -378,4 +379,16 @@ fn parse_mutated_headers_without_panic() {
         }
     }
     assert!(formats::parse_index(br#"{"weight_map": {"a": "../other.safetensors"}}"#).is_err());
+}
+
+#[test]
+fn keep_the_old_output_after_a_cancellation_during_the_sync() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, cancellation) = (directory.path().join("output.f32"), CancellationToken::new());
+    std::fs::write(&path, [1; 8]).unwrap();
+    let output = StagedOutput::open(&path, &build_flat_layout(2), RoundId(7), Digest::default()).unwrap();
+    output.write_range(0, &[2; 8]).unwrap();
+    cancellation.cancel();
+    assert!(output.commit(&cancellation).unwrap_err().code.is_retryable());
+    assert_eq!(std::fs::read(&path).unwrap(), [1; 8]);
 }

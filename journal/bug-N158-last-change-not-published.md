@@ -1,0 +1,13 @@
+# N158: A Flower wrapper's change of the last result was not published
+
+**Found by** an independent test of the clients, by a model.
+
+**Symptom.** With `fraction_evaluate=0`, the run returned the changed arrays, but `fetch` and a resumed run got the unchanged mean.
+
+**Cause.** A change was published only for the next messages, and the last round had none.
+
+**Fix.** `configure_evaluate`, which Flower calls in every round, publishes it also without messages.
+
+**Test.** `test_last_change_of_a_result_is_published_without_an_evaluation` in python/tests/test_flower_strategy.py.
+
+**Cost.** One more request in each round. A change under an optimizer with momentum now raises in the last round too.
