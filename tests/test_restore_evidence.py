@@ -341,3 +341,22 @@ def test_scheduled_round_is_announced_only_once_an_aggregator_has_stored_its_ope
     with fail_metadata_writes(cluster, cluster.list_nodes("aggregator")):
         cluster.run_command("site", "revoke", 4, leader_timeout="1s").expect_error(EXIT_UNAVAILABLE)
         assert cluster.run_command("round", "next", site=1).expect_success()["round"] == announced["round"]
+
+
+def test_recovery_ends_a_timeline_that_no_aggregator_has_stored(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=2)
+    snapshots = save_coordinators(cluster)
+    round_number = workload.run_round(cluster)
+    with fail_metadata_writes(cluster, cluster.list_nodes("aggregator")):
+        cluster.kill_nodes(*snapshots)
+        cluster.spawn_nodes(list(snapshots))
+        wait_until(
+            lambda: [node["state"] for node in cluster.get_status().get("nodes", [])],
+            "registrations on the new timeline",
+            lambda states: states == ["up"] * 3,
+        )
+        cluster.kill_nodes(*snapshots)
+    restore_coordinators(cluster, snapshots)
+    recover_after_all_reports(cluster)
+    cluster.wait_until_healthy()
+    workload.check_output(cluster.fetch_round(round_number))

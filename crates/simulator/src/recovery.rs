@@ -73,6 +73,7 @@ pub(crate) fn recover_state(
     for index in 0..lost_logs.len().max(1) {
         let timeline = TimelineId(timeline.0.wrapping_add(index as u64));
         let mut recovery = state.build_recovery(timeline, &lost_logs[index..], &skipped, now_ms);
+        recovery.assigned_timelines.clone_from(&reports.assigned_timelines);
         if let Some((head, configuration)) = lost_logs.get(index) {
             let discarded = import_records(state, &outcome.sources[index], head, configuration, now_ms);
             recovery.discarded_rounds = discarded.keys().copied().collect();

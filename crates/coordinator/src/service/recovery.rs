@@ -105,6 +105,7 @@ pub async fn recover_state(
         let timeline = TimelineId(rand::random());
         let mut recovery =
             machine.read_state().build_recovery(timeline, &lost_logs[index..], &skipped, get_wall_time());
+        recovery.assigned_timelines.clone_from(&reports.assigned_timelines);
         if let Some((latest, configuration)) = lost_logs.get(index) {
             let heads = heads.iter().filter(|(_, head)| is_same_log(head, latest, configuration));
             let mut sources = Sources { raft_node: &raft_node, heads: heads.collect() };

@@ -17,7 +17,8 @@ use crate::protocol::metadata::{ActionPages, MIRRORED_RECORD_COUNT, MetadataHead
 use crate::protocol::records::{ActionRecord, RecordGaps};
 
 /// Parameters that are secret, internal, or as large as a model's list of tensors or a recovered state.
-const OMITTED_KEYS: [&str; 6] = ["slice_digests", "secret_hash", "checked_at", "layout", "segments", "source"];
+const OMITTED_KEYS: [&str; 7] =
+    ["assigned_timelines", "slice_digests", "secret_hash", "checked_at", "layout", "segments", "source"];
 
 fn remove_omitted_keys(value: &mut Value) {
     match value {

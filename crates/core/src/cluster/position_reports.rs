@@ -5,7 +5,7 @@
 //! A snapshot of a disk cannot be told from that disk. So the reports that end a restart (`PositionReports::has_quorum`)
 //! must intersect every set that can have confirmed a change (`ClusterState::is_write_quorum`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{ClusterState, Configuration};
 use crate::failure_domain::has_independent_pair;
@@ -19,7 +19,11 @@ use crate::settings::{NodeRole, NodeSpec};
 /// `record_report`. Log `TimelineCommand::Begin` once nobody is silent. If the coordinators run on their original data
 /// directories, `has_quorum` is enough after a grace period.
 #[derive(Clone, Default)]
-pub struct PositionReports(BTreeMap<NodeName, Option<MetadataHead>>);
+pub struct PositionReports {
+    heads: BTreeMap<NodeName, Option<MetadataHead>>,
+    /// The timelines of `PositionReport::assigned`.
+    pub assigned_timelines: BTreeSet<TimelineId>,
+}
 
 fn rank_head(head: &MetadataHead) -> (u64, Version) {
     (head.timeline_count, head.position.version)
@@ -55,18 +59,19 @@ impl ClusterState {
 impl PositionReports {
     /// A second process with the same name may have an older disk, so the later head stays.
     pub fn record_report(&mut self, node: &str, report: &PositionReport) {
-        let known = self.0.entry(node.into()).or_default();
+        self.assigned_timelines.insert(report.assigned.timeline);
+        let known = self.heads.entry(node.into()).or_default();
         if report.stored.as_ref().map(rank_head) > known.as_ref().map(rank_head) {
             known.clone_from(&report.stored);
         }
     }
 
     pub fn remove_report(&mut self, node: &str) {
-        self.0.remove(node);
+        self.heads.remove(node);
     }
 
     pub fn has_empty_disk(&self, node: &str) -> bool {
-        self.0.get(node).is_some_and(Option::is_none)
+        self.heads.get(node).is_some_and(Option::is_none)
     }
 
     /// Returns the aggregators of `state` and of the `lost_logs` that have not reported a head.
@@ -88,7 +93,8 @@ impl PositionReports {
         let has_served = state.timelines.current != TimelineId::default()
             && state.nodes.values().any(|node| node.registration.is_some());
         let is_head_expected = has_served || state.get_suspension().is_some();
-        let has_reported = |name| self.0.get(name).is_some_and(|head: &Option<_>| head.is_some() || !is_head_expected);
+        let has_reported =
+            |name| self.heads.get(name).is_some_and(|head: &Option<_>| head.is_some() || !is_head_expected);
         nodes.into_values().map(|node| &node.spec).filter(|spec| !has_reported(&spec.name)).collect()
     }
 
@@ -103,7 +109,7 @@ impl PositionReports {
 
     /// Returns the heads that `state` has not reached. Each precedes those that its log has reached.
     pub fn list_later_heads(&self, state: &ClusterState) -> Vec<(NodeName, MetadataHead)> {
-        let heads = self.0.iter().filter_map(|(node, head)| Some((node.clone(), head.clone()?)));
+        let heads = self.heads.iter().filter_map(|(node, head)| Some((node.clone(), head.clone()?)));
         let mut heads: Vec<_> = heads.filter(|(_, head)| !state.has_reached(head.position)).collect();
         heads.sort_by_key(|(_, head)| std::cmp::Reverse(rank_head(head)));
         heads

@@ -147,6 +147,9 @@ pub struct Recovery {
     /// The nodes of those logs.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub further_nodes: BTreeSet<NodeName>,
+    /// The timelines that the aggregators follow. One may have begun after every stored head.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub assigned_timelines: BTreeSet<TimelineId>,
 }
 
 /// Returns the rounds that the first of `lost_logs` has no result of, and that a further one keeps. A `round delete`
@@ -203,6 +206,7 @@ impl ClusterState {
             ended_timeline: Some(self.timelines.current),
             further_commits: further_commits.reduce(|first, second| first | second),
             further_nodes: lost_logs.iter().skip(1).flat_map(|(_, log)| log.nodes.keys().cloned()).collect(),
+            assigned_timelines: BTreeSet::new(),
         }
     }
 
@@ -268,6 +272,10 @@ impl ClusterState {
         }
         if !has_further_log {
             self.settle_deferred_removals();
+            // With the end at version 0, a head of such a timeline still suspends the cluster.
+            for timeline in recovery.assigned_timelines {
+                self.timelines.ends.entry(timeline).or_default();
+            }
         }
         if is_v4 {
             self.skip_aggregators(recovery.skipped_aggregators, recovery.wall_time_ms);
