@@ -13,5 +13,6 @@
 |---|---|
 | Between 0.3.0 and 0.4.0 | Three of 200 x 8 MB with 0.1% loss and a lost aggregator |
 | Before 0.5.0 | Two of 200 x 4 MB with 0.5% loss |
+| Before 0.5.0 | Two of 200 x 4 MB with 1% loss and a lost aggregator |
 
 **Test.** None, because no run has repeated it. A run that passes does not show that the bug is gone.

@@ -82,6 +82,11 @@ impl History {
         }
     }
 
+    /// The round's record may not exist yet.
+    pub fn permit_site_drop_in_round(&mut self, round: RoundId, site: SiteId) {
+        self.rounds.entry(round).or_default().droppable_sites.insert(site);
+    }
+
     pub fn permit_site_drop(&mut self, site: SiteId) {
         if let Some(mut round) = self.rounds.last_entry() {
             round.get_mut().droppable_sites.insert(site);

@@ -75,7 +75,7 @@ impl Simulation {
         }
         // A repeated request can be logged without the limit, after the site has learned of its refusal and exited.
         if update.offer.statistics.is_some_and(|statistics| statistics.max_magnitude.0 > MAGNITUDE_LIMIT) {
-            self.history.permit_site_drop(site);
+            self.history.permit_site_drop_in_round(round.shape.round, site);
         }
         update.offer.updates = Some(if self.draw_fault(0.05) { UpdateKind::Weights } else { round.get_update_kind() });
         let max_staleness = round.update_rules.max_staleness + u32::from(self.draw_fault(0.2));
