@@ -9,7 +9,7 @@ the same disks and the same clock readings. The same offer is punctual in the fi
 covers a step on a minority of them.
 
 **Fix.** Aggregators copy the cluster clock from each poll, into memory. A new leader that finds no coordinator with a measured time asks them before it estimates.
-A delayed response makes a copy slow, never fast, so it takes the latest.
+It takes the latest, which admits no late site. The first version had [N164](bug-N164-paused-aggregator-slows-clock.md).
 
 **Test.** `test_cutoff_survives_a_clock_step_during_a_reboot_of_all_coordinators`.
 

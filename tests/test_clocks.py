@@ -144,3 +144,22 @@ def test_cutoff_survives_a_clock_step_during_a_reboot_of_all_coordinators(start_
     wait_for_stored_heads(cluster, cluster.list_nodes("aggregator"), round_number, has_ended=False)
     reboot_coordinator(cluster, STEP_SECONDS)
     workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+
+
+def test_paused_aggregators_do_not_move_the_cutoff_after_a_reboot(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=2)
+    round_number, aggregators = cluster.open_round(cutoff="5m"), cluster.list_nodes("aggregator")
+    cutoff_at_ms = cluster.show_round(round_number)["cutoff_at_ms"]
+    wait_for_stored_heads(cluster, aggregators, round_number, has_ended=False)
+    for node in aggregators:
+        cluster.signal_node(node, signal.SIGSTOP)
+    # The responses to their polls wait in the sockets meanwhile.
+    time.sleep(2)
+    cluster.kill_nodes("coordinator-0")
+    time.sleep(13)
+    for node in aggregators:
+        cluster.signal_node(node, signal.SIGCONT)
+    reboot_coordinator(cluster, step_seconds=0)
+    # An offer is logged only after the leader's clock.
+    cluster.wait_for_offers(round_number, workload.start_submits(cluster, round_number, [1]))
+    assert abs(cluster.show_round(round_number)["cutoff_at_ms"] - cutoff_at_ms) < 5000

@@ -78,13 +78,14 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
     loop {
         mirror.scrub_files().await;
         let (node, request) = (mirror.node.clone(), Request::PollMetadata(Box::new(mirror.build_position_report())));
+        let requested_at = clock::get_boot_time();
         let response = tokio::select! {
             response = call_leader(&node.control, &request) => response?,
             never = mirror.reconcile_records() => match never {},
         };
         let Response::MetadataHead(mut head) = response else { continue };
         if let Some(time) = head.cluster_time.take() {
-            node.state.lock().clock_copy.record_time(time);
+            node.state.lock().clock_copy.record_time(time, requested_at);
         }
         node.tls.retire_cas(head.retired_ca_count)?;
         // A registered aggregator without a head has lost its disk, so the first head precedes the registration.

@@ -62,7 +62,7 @@ pub async fn is_reachable(raft_node: &RaftNode, name: &str, address: &str) -> bo
     call_aggregator(raft_node, name, address, DataRequest::GetBootId).await.is_ok()
 }
 
-/// Returns the latest of the aggregators' copies of the cluster clock, because a copy can only be slow.
+/// Returns the latest of the aggregators' copies of the cluster clock, which admits no late site.
 pub async fn fetch_clock_sample(raft_node: &RaftNode, estimate_count: u64) -> Option<ClockSample> {
     let specs: Vec<_> = {
         let state = raft_node.storage.machine.read_state();
