@@ -8,14 +8,18 @@ Without a slow disk, an expired round was listed as kept, could be pinned, and h
 expiry takes several further requests to the leader. A restore in between returned to a state that kept the deleted round.
 
 **Fix.** An aggregator deletes a result only once its own stored head has ended the round and does not keep it. A recovery that hears from
-that aggregator then knows of the deletion and of the commit that caused it. Until then the result counts as used space.
+that aggregator then knows of the deletion and of the commit that caused it. The leader counts the space as free at once, and a fold that needs it waits.
 
-A full disk can store no head before it deletes something. So if the disk refuses a head, the deletions go ahead once a write quorum has
-stored the head's latest commit. The latest confirmed round is then safe. If the coordinators are lost in that moment, and no other
-aggregator has the head yet, a round that was expired or deleted can still be listed without that copy.
+A full disk can store no head before it deletes something. So if the disk refuses a head, the deletions go ahead unless they include the latest
+confirmed round. If the coordinators are lost in that moment, and no other aggregator has the head yet, an older round that was expired or
+deleted can still be listed without that copy.
+
+**Two regressions of the first fix**, which an independent test, by a model, found. It deleted nothing before the latest commit was confirmed, so disks that all filled up
+during a round stayed full, even after `round delete`. And it reported the waiting result as used space, so `round open` gave a false `disk_full` beside one slow disk.
+Each has a test that fails with that version.
 
 **Rejected.** Holding the expiry back at the leader until it is confirmed: a new leader does not know the last confirmed set of kept rounds.
 
 **Test.** `tests/test_unconfirmed_deletions.py`, whose first test fails without the fix, and the test in `crates/core/src/collect.rs`.
 
-**Cost.** Space is freed one stored head later. If no aggregator can store the head of a commit, the round before it stays until one can.
+**Cost.** Space is freed one stored head later. Under `--keep-rounds 1`, if every disk is full at a commit, the round before it stays, and the commit is unconfirmed until the operator frees some space.

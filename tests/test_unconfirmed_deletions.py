@@ -1,5 +1,6 @@
 """Aggregators delete a result only once a restore of the coordinators would not keep its round."""
 
+import subprocess
 import time
 
 from tests.support.command import wait_until
@@ -10,6 +11,15 @@ from tests.support.recovery import (
     restore_coordinators,
     save_coordinators,
 )
+from tests.support.workload import Workload
+
+SLOW_SYNC_SOURCE = """
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int fsync(int descriptor) { usleep(200000); return syscall(SYS_fsync, descriptor); }
+int fdatasync(int descriptor) { usleep(200000); return syscall(SYS_fdatasync, descriptor); }
+"""
 
 
 def list_result_files(cluster, round_number):
@@ -17,14 +27,19 @@ def list_result_files(cluster, round_number):
     return [path for directory in directories for path in directory.glob(f"sums/round-{round_number}-*")]
 
 
+def open_stored_round(cluster, workload):
+    round_number = cluster.open_round(workload.sites)
+    for node in cluster.list_nodes("aggregator"):
+        wait_until(lambda node=node: read_head(cluster, node)["last_round"] == round_number, "stored opening")
+    return round_number
+
+
 def test_unconfirmed_commit_does_not_delete_the_confirmed_round(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=2, keep_rounds=1)
     aggregators, (coordinator,) = cluster.list_nodes("aggregator"), cluster.list_nodes("coordinator")
     confirmed_round = workload.run_round(cluster)
     snapshots = save_coordinators(cluster)
-    round_number = cluster.open_round(workload.sites)
-    for node in aggregators:
-        wait_until(lambda node=node: read_head(cluster, node)["last_round"] == round_number, "stored opening")
+    round_number = open_stored_round(cluster, workload)
 
     log_path = cluster.get_data_directory(coordinator).with_name("log")
     with fail_metadata_writes(cluster, aggregators):
@@ -50,3 +65,36 @@ def test_aggregator_that_cannot_store_heads_deletes_expired_results(start_cluste
     with fail_metadata_writes(cluster, cluster.list_nodes("aggregator")[:1]):
         workload.run_round(cluster)
         wait_until(lambda: not list_result_files(cluster, first_round), "deletion of the expired result")
+
+
+def test_old_result_is_deleted_although_no_aggregator_can_store_the_commit(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=2, keep_rounds=2)
+    aggregators, (old_round, confirmed_round) = (
+        cluster.list_nodes("aggregator"),
+        [workload.run_round(cluster) for _ in range(2)],
+    )
+    round_number = open_stored_round(cluster, workload)
+    with fail_metadata_writes(cluster, aggregators):
+        submits = workload.start_submits(cluster, round_number)
+        wait_until(lambda: not list_result_files(cluster, old_round), "deletion", timeout_seconds=60)
+        assert list_result_files(cluster, confirmed_round)
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_round_opens_before_a_slow_aggregator_has_deleted_the_expired_result(start_cluster, tmp_path):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=1_500_003)
+    # Each disk holds its share of two rounds, and not of three.
+    disk_limit = f"{int(2.45 * workload.update_bytes * 2 / 3)}B"
+    options = {"coordinators": 1, "aggregators": 3, "slices": 3, "keep_rounds": 1, "disk_limit": disk_limit}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    library_path = tmp_path / "preload.so"
+    command = ["cc", "-shared", "-fPIC", "-o", library_path, "-x", "c", "-"]
+    subprocess.run(command, input=SLOW_SYNC_SOURCE, text=True, check=True)
+    cluster.kill_nodes("aggregator-2")
+    cluster.environment["LD_PRELOAD"] = str(library_path)
+    cluster.start_nodes("aggregator-2")
+    del cluster.environment["LD_PRELOAD"]
+    cluster.wait_until_healthy()
+    for _ in range(4):
+        round_number = workload.run_round(cluster)
+    workload.check_output(cluster.fetch_round(round_number))

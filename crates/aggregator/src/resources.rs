@@ -80,7 +80,7 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
 
 /// The kept results are counted at each call, because the leader admits a round by the first report after a commit.
 pub fn count_available_disk_bytes(state: &State) -> u64 {
-    let kept_bytes = state.index.count_hot_bytes(|name| state.retention.is_restorable_result(name));
+    let kept_bytes = state.index.count_hot_bytes(|name| state.retention.is_kept_result(name));
     state.usage.disk_capacity_bytes.saturating_sub(kept_bytes)
 }
 

@@ -59,10 +59,9 @@ impl Retention {
             && self.restorable.as_ref().is_some_and(is_restorable)
     }
 
-    /// Returns whether `name` is a result that is kept, or that a restore of the coordinators might keep.
-    pub fn is_restorable_result(&self, name: &SumName) -> bool {
-        self.is_kept_result(name)
-            || name.kind != SumKind::Partial && name.round <= self.last_round && self.is_deletion_unstored(name.round)
+    /// Returns whether `name` is a result that becomes garbage with a later head.
+    pub fn is_awaiting_head(&self, name: &SumName) -> bool {
+        name.kind != SumKind::Partial && name.round <= self.last_round && self.is_deletion_unstored(name.round)
     }
 
     /// Returns the kept rounds whose sums the leader expects in the reports.
@@ -92,7 +91,10 @@ impl Retention {
     }
 
     pub fn is_garbage(&self, name: &SumName) -> bool {
-        name.round <= self.last_round && !self.is_restorable_result(name) && !self.live_names.contains(name)
+        name.round <= self.last_round
+            && !self.is_kept_result(name)
+            && !self.is_awaiting_head(name)
+            && !self.live_names.contains(name)
     }
 
     /// Returns the oldest of `rounds` whose sums are all garbage.

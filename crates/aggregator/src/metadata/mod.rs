@@ -94,9 +94,8 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
             enter_timeline(&node, &timelines, timeline);
         }
         let result = mirror.store_head((*head).clone()).await;
-        // A full disk takes the head only after the deletions. Those cannot lose the latest confirmed round.
-        let is_commit_confirmed = head.rounds.committed.max() <= Some(head.last_confirmed_round.0);
-        if result.as_ref().err().is_none_or(|error| is_commit_confirmed && error.is::<io::Error>()) {
+        // A full disk takes the head only after the deletions.
+        if result.as_ref().err().is_none_or(|error| error.is::<io::Error>() && head.keeps_confirmed_commit()) {
             allow_deletions(&node, &head);
         }
         enter_timeline(&node, &timelines, timeline);
