@@ -52,6 +52,20 @@ def test_file_that_changes_without_changing_its_checksum_stays_out_of_the_result
     assert submits[1].wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_bad_data"
 
 
+def test_client_without_a_content_proof_cannot_resume_an_offer_with_one(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, [1], aggregators=2, coordinators=1, binary=FAILPOINTS_BINARY)
+    round_number, path = cluster.open_round(min_sites=1), workload.paths[1]
+    cluster.kill_nodes("aggregator-1")
+    first = cluster.start_submit(1, path, round_number)
+    cluster.wait_for_offers(round_number, [1])
+    cluster.environment["FAILPOINTS"] = "client-omit-content-proof=return"
+    result = cluster.start_submit(1, path, round_number).wait_for_exit(60)
+    assert result.expect_error(EXIT_REFUSED)["error"] == "upgrade_required"
+    cluster.start_nodes("aggregator-1")
+    first.wait_for_exit().expect_success()
+    cluster.submit_update(1, path, round_number).expect_success()
+
+
 def test_two_sums_under_one_name_abort_the_round(start_cluster, tmp_path):
     """The site makes the offer of a client before 0.5.0, whose bytes are checked only by their checksum."""
     update, update_path = np.ones(1024, np.float32), tmp_path / "update.npy"

@@ -172,6 +172,19 @@ impl Round {
         Error::new(ErrorCode::Aborted, format!("round {} was aborted: {reason}", self.shape.round))
     }
 
+    /// Fails if aggregators may still ask `site` for a content proof, and the client that repeats its offer has none.
+    pub(crate) fn check_repeated_content_proof(&self, site: SiteId, offer: Offer) -> Result<()> {
+        let is_promised = self.members.get(&site).is_some_and(|member| member.offer.has_content_proof);
+        if offer.has_content_proof || !is_promised || !matches!(self.get_site_outcome(site), SiteOutcome::Uploading) {
+            return Ok(());
+        }
+        let message = format!(
+            "site {site} offered in round {} with release 0.5.0 or later; resume the upload with such a client",
+            self.shape.round
+        );
+        Err(Error::new(ErrorCode::UpgradeRequired, message))
+    }
+
     /// Returns the reply to an offer if no later log entry can change it.
     pub fn get_settled_reply(&self, site: SiteId, offer: Offer) -> Option<Result<()>> {
         match self.members.get(&site) {

@@ -57,6 +57,7 @@ fn handle_offer(state: &ClusterState, now_ms: UnixMillis, identity: &Identity, r
     let site = get_participant(round, identity)?;
     if let Some(reply) = round.get_settled_reply(site, offer) {
         reply?;
+        round.check_repeated_content_proof(site, offer)?;
         return round.check_repeated_declaration(site, offer.updates, base).map(|()| Step::Respond(Response::Done));
     }
     state.check_base(base.filter(|&base| round.base.is_none() && base >= id))?;
