@@ -245,6 +245,13 @@ def test_earlier_saves_and_training_state_are_ignored(start_cluster, tmp_path):
     assert np.load(cluster.fetch_round(round_number)).tolist() == (2 * VECTOR).tolist()
 
 
+def test_later_download_into_a_deep_cache_is_ignored(start_cluster, tmp_path):
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
+    cached_name = "cache/models--other/snapshots/1/pytorch_model.bin"
+    save_in_order(directory, {"model.safetensors": MODEL, cached_name: TRAINING_STATE})
+    cluster.submit_update(1, directory, cluster.open_round([1], min_sites=1)).expect_success()
+
+
 def test_search_for_later_saves_ends_in_a_deep_data_set(start_cluster, tmp_path):
     cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
     save_in_order(directory, {"model.safetensors": MODEL})

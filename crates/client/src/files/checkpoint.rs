@@ -12,7 +12,7 @@ use shardfold_core::error::{Error, Result};
 use shardfold_core::layout::Layout;
 
 use super::tensor_set::{read_header, read_index};
-use super::walk::walk_directories;
+use super::walk::{MIN_SEARCH_DEPTH, walk_directories};
 use super::{build_file_error, distcp, format_list, zip_saves};
 
 const TRANSFORMERS_STEM: &str = "model";
@@ -219,14 +219,17 @@ impl CheckpointDirectory {
                 continue;
             }
             let is_later_pickle = |name: &&String| {
-                (is_pickle_name(name) || zip_saves::has_archive_extension(name))
+                // Deeper directories can be caches of other models, so only the content counts there.
+                let has_library_name = is_pickle_name(name) && depth <= MIN_SEARCH_DEPTH;
+                (has_library_name || zip_saves::has_archive_extension(name))
                     && directory.get_modified_at(name) > saved_at
-                    && (is_pickle_name(name) || zip_saves::has_any_tensor(&path.join(name), &tensor_names))
+                    && (has_library_name || zip_saves::has_any_tensor(&path.join(name), &tensor_names))
             };
             if let Some(name) = directory.file_names.iter().find(is_later_pickle).filter(|_| saved_at.is_some()) {
                 let cause = format!(
-                    "{} is newer than the safetensors files; save with safe_serialization=True, or name the \
-                     .safetensors file or index to send",
+                    "{} is newer than the safetensors files, and may have the trained tensors. If so, save with \
+                     safe_serialization=True; otherwise write it earlier or elsewhere, or name the .safetensors file \
+                     or index to send",
                     directory.path.join(name).display()
                 );
                 return Err(build_file_error(&self.path, cause));

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 /// Always searched: the `Trainer` of transformers saves a named adapter to `OUTPUT/checkpoint-N/NAME`.
-const MIN_SEARCH_DEPTH: usize = 3;
+pub(super) const MIN_SEARCH_DEPTH: usize = 3;
 /// Ends the search below `MIN_SEARCH_DEPTH`, so that a data set there does not delay the offer.
 const MAX_DEEP_ENTRY_COUNT: usize = 20_000;
 
