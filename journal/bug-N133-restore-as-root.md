@@ -7,6 +7,8 @@ After `backup restore` as root, every coordinator exited with "Permission denied
 
 **Fix.** Run as root, the restore gives its files, and the directories that it creates, to the owner of the data directory or of its nearest existing ancestor.
 
+The first version failed the restore if root may not change owners, as in some containers, which an independent test, by a model, found. That is now a warning.
+
 **Test.** `test_restore_by_root_gives_its_files_to_the_service_user` in `tests/test_backup.py`.
 
 **Cost.** None.

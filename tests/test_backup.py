@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import subprocess
 
 import pytest
 
@@ -80,6 +81,24 @@ def test_restore_by_root_gives_its_files_to_the_service_user(start_cluster, work
     restore_backup(cluster, backup_path, node).expect_success()
     assert any(directory.glob("raft/*"))
     assert {path.stat().st_uid for path in [directory, *directory.rglob("*")]} == {service_user}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_restore_by_root_needs_no_right_to_change_owners(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, [1], coordinators=1, aggregators=2)
+    backup_path, (node,) = create_backup(cluster), cluster.list_nodes("coordinator")
+    cluster.wipe_disk(node)
+    os.chown(directory := cluster.get_data_directory(node), 65534, -1)
+    command = [
+        cluster.binary,
+        "backup",
+        "restore",
+        backup_path,
+        "--config",
+        directory.with_name("config.toml"),
+    ]
+    subprocess.run(["setpriv", "--bounding-set=-chown", "--inh-caps=-chown", *command], check=True)
+    assert any(directory.glob("raft/*"))
 
 
 def test_backup_does_not_replace_a_pipe(cluster):

@@ -93,14 +93,13 @@ pub fn restore_backup(path: &Path, config: &CoordinatorConfig, should_replace: b
     let owner = absolute_path.ancestors().nth(new_directories.len()).expect("the root exists").metadata()?.uid();
     fs::create_dir_all(data_directory)?;
     let staging = tempfile::tempdir_in(data_directory)?;
-    // The coordinator may run as a service user that cannot open the files of root.
-    let is_root = staging.path().metadata()?.uid() == 0;
-    if is_root {
-        new_directories.iter().try_for_each(|path| chown(path, Some(owner), None))?;
-    }
     let state = write_state(&mut BufReader::new(File::open(path)?), config, staging.path())?;
-    if is_root {
-        change_tree_owner(staging.path(), owner)?;
+    // The coordinator may run as a service user that cannot open the files of root.
+    if staging.path().metadata()?.uid() == 0
+        && let Err(error) = change_tree_owner(staging.path(), owner)
+            .and_then(|()| new_directories.iter().try_for_each(|path| chown(path, Some(owner), None)))
+    {
+        tracing::warn!("cannot give the files in {} to user {owner}: {error}", data_directory.display());
     }
     if has_state {
         preserve_discarded_directory(data_directory)?;
