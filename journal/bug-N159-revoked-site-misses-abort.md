@@ -1,11 +1,13 @@
-# N159: A site that was revoked after its acceptance exits 3 when its round aborts (open)
+# N159: A site that was revoked after its acceptance exited 3 when its round aborted
 
 **Found by** an independent test of the clients, by a model.
 
-**Symptom.** `submit` gives `unauthorized` instead of `aborted`. The update is in no result.
+**Symptom.** `submit` gave `unauthorized` instead of `aborted`, so it did not say whether the update was included.
 
 **Cause.** [N69](bug-N69-revoked-after-acceptance.md)'s fix answers only an accepted site, and an abort clears the acceptance.
 
-**Untested fix.** `is_poll_of_accepted_site` can also admit a site that an aborted round had not dropped.
+**Fix.** The leader also answers the heartbeat of a site that an aborted round had not dropped.
 
-**Test.** The expected failure in tests/known_issues/test_identity.py.
+**Test.** `test_site_that_is_revoked_after_its_acceptance_learns_of_the_abort` in tests/test_identity.py.
+
+**Cost.** A revoked certificate can learn that a recent round with its offer aborted.

@@ -7,7 +7,7 @@ import tomllib
 
 import pytest
 
-from tests.support.command import EXIT_REFUSED, wait_until
+from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, wait_until
 from tests.support.connections import create_tls_context, get_node_address, open_connection
 from tests.support.workload import Workload
 
@@ -108,6 +108,15 @@ def test_site_that_is_revoked_after_its_acceptance_learns_of_the_commit(cluster,
     )
     for command in [("round", "show", round_number), ("fetch", cluster.get_output_path())]:
         cluster.run_command(*command, site=1).expect_error(EXIT_REFUSED, "revoked")
+
+
+def test_site_that_is_revoked_after_its_acceptance_learns_of_the_abort(cluster, workload):
+    round_number = cluster.open_round(pass_size=1)
+    submits = workload.start_submits(cluster, round_number, [1, 2])
+    wait_until(lambda: 1 in cluster.show_round(round_number)["accepted"], "the acceptance of site 1")
+    cluster.run_command("site", "revoke", 1).expect_success()
+    cluster.run_command("round", "abort", round_number).expect_success()
+    submits[1].wait_for_exit().expect_error(EXIT_ABORTED)
 
 
 def test_revoked_site_is_cut_off_mid_upload_and_mid_download(start_cluster, tmp_path):

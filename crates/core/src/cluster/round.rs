@@ -127,6 +127,12 @@ impl Round {
         Some(site) <= self.get_accepted_limit() && self.members.get(&site).is_some_and(|member| !member.is_dropped)
     }
 
+    /// Returns whether `site` is accepted, or had not been dropped when the round aborted.
+    pub(crate) fn is_accepted_or_aborted(&self, site: SiteId) -> bool {
+        self.is_accepted(site)
+            || self.state == RoundState::Aborted && self.members.get(&site).is_some_and(|member| !member.is_dropped)
+    }
+
     /// Returns the members that are neither accepted nor dropped, in ID order.
     pub fn iterate_uploading_sites(&self) -> impl Iterator<Item = SiteId> {
         let start = self.get_accepted_limit().map_or(Bound::Unbounded, Bound::Excluded);

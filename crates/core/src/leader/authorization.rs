@@ -23,7 +23,9 @@ pub(super) fn is_known(state: &ClusterState, identity: &Identity) -> bool {
 /// A revocation leaves an accepted update in its round, so the `submit` that waits for that round must learn its outcome.
 fn is_poll_of_accepted_site(state: &ClusterState, identity: &Identity, request: &Request) -> bool {
     let (Identity::Site { site, .. }, Request::PollSite { round, .. }) = (identity, request) else { return false };
-    state.get_round(*round).is_ok_and(|round| round.shape.kind == RoundKind::Average && round.is_accepted(*site))
+    state
+        .get_round(*round)
+        .is_ok_and(|round| round.shape.kind == RoundKind::Average && round.is_accepted_or_aborted(*site))
 }
 
 pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, request: &Request) -> Result<()> {
