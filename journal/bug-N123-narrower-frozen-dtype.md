@@ -8,9 +8,9 @@
 
 **Fix.** Under `skip_frozen` they are rounded to the site's float dtype. They are in no update, so that rounding is never committed.
 
-Skipping the download for unchanged values is not possible: their digests are those of slices, whose bounds can change. A site that holds only
+Unchanged values are [not downloaded](bug-N167-unchanged-frozen-tensors-downloaded.md). A site that holds only
 some frozen tensors, or holds them in a dtype that is no float, still gets the error that docs/site-loop.md describes.
 
-**Test.** `test_skip_frozen_keeps_a_narrower_dtype_after_a_new_slice_count` in python/tests/test_site_loop_start.py.
+**Test.** `test_skip_frozen_keeps_a_narrower_dtype_after_a_change_of_the_model` in python/tests/test_site_loop_start.py.
 
 **Cost.** None.

@@ -1,11 +1,13 @@
-# N160: `fetch --skip-frozen` deletes frozen tensors that its output has under other names (open)
+# N160: `fetch --skip-frozen` deleted frozen tensors that its output has under other names
 
 **Found by** an independent test of [N141](bug-N141-skip-frozen-onto-downloaded-model.md)'s fix, by a model.
 
 **Symptom.** Mixtral's frozen experts, saved in the original format, were deleted, and the library initialized them at random.
 
-**Cause.** The check looks for the frozen tensors' names.
+**Cause.** The check looked for the frozen tensors' names.
 
-**Untested fix.** Refuse an output with any tensor that is not an updated one.
+**Fix.** Beside `config.json`, a checkpoint that `fetch` did not write is refused if it has any tensor that is neither updated nor tied.
 
-**Test.** The expected failure in tests/known_issues/test_checkpoint_directories.py.
+**Test.** `test_skip_frozen_deletes_no_renamed_frozen_tensor` in tests/test_checkpoint_directories.py.
+
+**Cost.** Such a checkpoint of an earlier layout is refused too.

@@ -181,6 +181,29 @@ def test_skip_frozen_hides_no_frozen_tensor_of_a_downloaded_model(start_cluster,
         cluster.run_command("fetch", tmp_path / "part", "--skip-frozen").expect_success()
 
 
+def test_skip_frozen_deletes_no_renamed_frozen_tensor(start_cluster, tmp_path):
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL, freeze="embed"), tmp_path / "site"
+    save_in_order(
+        directory, {"model.safetensors": {name.replace("embed", "wte"): MODEL[name] for name in MODEL}}
+    )
+    (directory / "config.json").touch()
+    cluster.run_command("fetch", directory, "--skip-frozen").expect_error(EXIT_USAGE, "wte")
+    save_file({name: MODEL[name] for name in ("layer", "norm")}, directory / "model.safetensors")
+    cluster.run_command("fetch", directory, "--skip-frozen").expect_success()
+
+
+@pytest.mark.parametrize(
+    "live_name", ["q.lora_A.weight", "_orig_mod.q.lora_A.weight", "q.lora_A.local.weight"]
+)
+def test_state_that_follows_a_peft_save_is_refused(start_cluster, tmp_path, live_name):
+    adapter, directory = {"q.lora_A.weight": VECTOR}, tmp_path / "site"
+    cluster = publish_model(start_cluster, tmp_path, adapter)
+    files = dict.fromkeys(["README.md", "adapter_model.safetensors"], adapter)
+    save_in_order(directory, files | {"state/model.safetensors": {live_name: VECTOR}})
+    result = cluster.submit_update(1, directory, cluster.open_round([1], min_sites=1))
+    result.expect_error(EXIT_USAGE, "state/model.safetensors is newer")
+
+
 def test_waiting_fetch_completes_a_directory_of_frozen_tensors(start_cluster, tmp_path):
     cluster, directory = publish_model(start_cluster, tmp_path, MODEL, freeze="embed"), tmp_path / "site"
     save_in_order(directory, {"model.safetensors": {"embed": MODEL["embed"]}})

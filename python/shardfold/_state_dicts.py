@@ -1,5 +1,6 @@
 """Detects a download into copies of a module's tensors, which leaves the module unchanged."""
 
+import sys
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import Any
@@ -28,27 +29,41 @@ def reshard_fsdp2_modules(target: Any) -> None:
     """Discards the all-gathered copies of `target`, which the next forward pass would use instead.
 
     A forward pass without a backward pass leaves them. `state_dict()` discards them, but `target` can be the
-    result of an earlier call.
+    result of an earlier call. Fails if `target` has those copies, as `named_parameters()` then does.
     """
 
-    def identify_storages(tensors: Iterable[Any]) -> set[int]:
-        return {tensor._local_tensor.untyped_storage()._cdata for tensor in tensors}
+    def identify_storage(tensor: Any) -> int | None:
+        tensor = tensor._local_tensor if is_distributed(tensor) else tensor
+        is_dense = is_instance(tensor, "torch", "Tensor") and str(tensor.layout) == "torch.strided"
+        return tensor.untyped_storage()._cdata if is_dense else None
 
-    if not (tensors := list(filter(is_distributed, name_tensors(target).values()))):
-        return
     # No public API leads from a tensor to its module. A PyTorch without these names must still load tensors.
-    with suppress(ImportError, AttributeError):
-        from torch.distributed._composable_state import _module_state_mapping
-
-        storages = identify_storages(tensors)
-        modules: list[Any] = list(_module_state_mapping)
+    with suppress(AttributeError):
+        registry: Any = sys.modules.get("torch.distributed._composable_state")
+        modules = list(registry._module_state_mapping)
+        if not (
+            modules := [item for item in modules if is_instance(item, "torch.distributed.fsdp", "FSDPModule")]
+        ):
+            return
+        name_by_storage = {identify_storage(tensor): name for name, tensor in name_tensors(target).items()}
+        name_by_storage.pop(None, None)
         for module in modules:
-            if is_instance(module, "torch.distributed.fsdp", "FSDPModule"):
-                state = module._get_fsdp_state()
-                groups = getattr(state, "_fsdp_param_groups", None) or filter(None, [state._fsdp_param_group])
-                shards = (parameter.sharded_param for group in groups for parameter in group.fsdp_params)
-                if storages & identify_storages(shards):
-                    module.reshard()
+            state = module._get_fsdp_state()
+            groups = getattr(state, "_fsdp_param_groups", None) or filter(None, [state._fsdp_param_group])
+            parameters = [parameter for group in groups for parameter in group.fsdp_params]
+            shards = {identify_storage(parameter.sharded_param) for parameter in parameters}
+            copies = {
+                identify_storage(getattr(parameter, "_unsharded_param", None)) for parameter in parameters
+            }
+            if names := sorted(
+                name_by_storage[storage] for storage in name_by_storage.keys() & copies - shards
+            ):
+                raise build_argument_error(
+                    f"tensor {names[0]!r} is FSDP2's all-gathered copy, which a backward pass discards; "
+                    "take the tensors from state_dict(), or call reshard() first"
+                )
+            if name_by_storage.keys() & shards:
+                module.reshard()
 
 
 def watch_storages(target: Any, names: Iterable[str]) -> dict[str, Any]:

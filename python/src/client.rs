@@ -113,6 +113,10 @@ impl RoundResult {
         self.0.round.0
     }
 
+    fn compute_frozen_digest(&self) -> String {
+        self.0.compute_frozen_digest().0.iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
     fn skip_frozen_tensors(&self) -> Self {
         Self(self.0.clone().skip_frozen_tensors())
     }

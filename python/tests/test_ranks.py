@@ -163,6 +163,8 @@ def evaluate_around_a_load(client, has_loop):
     with torch.no_grad():
         network(torch.arange(37))
     if not has_loop:
+        with pytest.raises(shardfold.InvalidInputError, match="all-gathered copy"):
+            client.fetch_into(dict(network.named_parameters()))
         client.fetch_into(state)
         return network(torch.arange(37)).detach()
     with shardfold.SiteLoop(client, state) as loop:

@@ -176,8 +176,23 @@ def test_restarted_skip_frozen_loop_loads_replaced_frozen_tensors(operator, clie
     assert [start_loop(), start_loop()] == [7, 7]
     base = publish_model(operator, build_tensors(2), freeze="body")
     assert [start_loop(), start_loop()] == [2, 2]
-    (tmp_path / "rank-0-of-1/first-origin").unlink()
+    (tmp_path / "rank-0-of-1/frozen-digest").unlink()
     assert start_loop() == 7
+
+
+def test_quantized_site_restarts_until_the_frozen_values_change(operator, client, tmp_path):
+    def train_after_publish(body, **options):
+        round = open_round(operator, operator.publish({"body": body, "head": body + 1}, **options)["round"])
+        model = {"body": torch.ones(4096, dtype=torch.int8), "head": torch.zeros(4096)}
+        with shardfold.SiteLoop(client, model, skip_frozen=True, state_directory=tmp_path) as loop:
+            next(iter(loop))
+            loop.submit()
+        operator.wait_for_round(round)
+
+    train_after_publish(torch.ones(4096), freeze="body")
+    train_after_publish(torch.ones(4096), slices=3)
+    with pytest.raises(shardfold.LayoutMismatchError, match=r"delete rank-\*/frozen-digest"):
+        train_after_publish(torch.zeros(4096))
 
 
 def test_skip_frozen_refuses_a_frozen_tensor_in_the_memory_of_an_updated_one(operator, client):
@@ -197,7 +212,7 @@ def test_skip_frozen_refuses_a_frozen_tensor_in_the_memory_of_an_updated_one(ope
     assert columns.tolist() == [[0, 2]] * 4
 
 
-def test_skip_frozen_keeps_a_narrower_dtype_after_a_new_slice_count(operator, client):
+def test_skip_frozen_keeps_a_narrower_dtype_after_a_change_of_the_model(operator, client):
     published = {"body": torch.rand(4096), "head": torch.rand(4096)}
     model = {"body": published["body"].bfloat16(), "head": torch.zeros(4096)}
     base = publish_model(operator, published, freeze="body")
@@ -208,6 +223,7 @@ def test_skip_frozen_keeps_a_narrower_dtype_after_a_new_slice_count(operator, cl
             assert_same_tensors(model, {**published, "body": published["body"].bfloat16()})
             loop.submit()
             operator.wait_for_round(round)
+            published["body"] += 1
             base = operator.publish(published, slices=slice_count)["round"]
 
 

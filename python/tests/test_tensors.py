@@ -3,6 +3,7 @@
 import ctypes
 import multiprocessing
 import os
+import signal
 import subprocess
 import sys
 from unittest.mock import patch
@@ -87,6 +88,35 @@ def test_pickle_that_is_overwritten_before_its_offer_is_an_invalid_file(operator
         pytest.raises(shardfold.InvalidInputError, match=r"model\.pt: the file changed"),
     ):
         operator.publish(path)
+
+
+@pytest.mark.xfail(
+    reason="N168: a strided tensor is copied without a guard",
+    raises=ChildProcessError,
+    strict=True,
+)
+def test_truncated_pickle_with_a_strided_tensor_kills_no_process(tmp_path):
+    program = """if True:
+        import resource, sys, shardfold
+        from shardfold import _tensors
+
+        def load_and_truncate(path, load_checkpoint=_tensors.load_pickle_checkpoint):
+            loaded = load_checkpoint(path)
+            path.write_bytes(b"")
+            return loaded
+
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        _tensors.load_pickle_checkpoint = load_and_truncate
+        try:
+            _tensors.open_update(sys.argv[1])
+        except shardfold.InvalidInputError:
+            pass
+    """
+    torch.save({"weight": torch.ones(512, 256).T}, path := tmp_path / "model.pt")
+    exit_code = subprocess.run([sys.executable, "-c", program, path], check=False).returncode
+    if exit_code == -signal.SIGBUS:
+        raise ChildProcessError("the process died of SIGBUS")
+    assert exit_code == 0
 
 
 def test_pickle_is_read_by_a_process_that_has_dropped_its_privileges(operator, tmp_path):

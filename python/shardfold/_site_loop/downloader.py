@@ -43,16 +43,16 @@ class Downloader:
         worker: Worker,
         tied: Mapping[str, str],
         skip_frozen: bool,
-        first_origin: int | None,
+        first_digest: str | None,
         options: dict[str, Any],
         on_change: Callable[[], None],
     ) -> None:
         self._worker = worker
         self._tied = tied
         self._skip_frozen = skip_frozen
-        self.first_origin = first_origin
-        """The origin of the model whose frozen tensors the site has loaded itself."""
-        self._is_resized = False
+        self.first_digest = first_digest
+        """Identifies the frozen tensors that the site has loaded itself."""
+        self.has_model_changed = False
         self._options = options
         self._on_change = on_change
         self._executor = ThreadPoolExecutor(1, "shardfold-download")
@@ -62,7 +62,7 @@ class Downloader:
         self._executor.shutdown()
 
     def record_resize(self) -> None:
-        self._is_resized = True
+        self.has_model_changed = True
 
     def cancel_download(self) -> None:
         self._worker.cancellation.set()
@@ -101,7 +101,9 @@ class Downloader:
         self.has_found_round = True
         description = self.description = client.describe_model(result.round)
         is_new_model = previous is None or previous.description["origin"] != description["origin"]
-        has_frozen = is_new_model and not self._may_skip_frozen(shards, description)
+        has_frozen = is_new_model and not self._may_skip_frozen(
+            shards, description, result.compute_frozen_digest()
+        )
         result = result if has_frozen else result.skip_frozen_tensors()
         copies = self._find_resharded_copies(shards, {**description["tied"], **self._tied})
         result, local_description = result.add_ties(copies), separate_copies(description, copies)
@@ -127,11 +129,12 @@ class Downloader:
         opened_at_ms = client.get_round(result.round)["opened_at_ms"]
         return Base(result.round, opened_at_ms, description, buffers, local_description)
 
-    def _may_skip_frozen(self, shards: Shards, description: ModelDescription) -> bool:
-        """The site has loaded the frozen tensors itself only for the model with which the loop started."""
-        if self.first_origin is None:
-            self.first_origin = description["origin"]
-        if not self._skip_frozen or (description["origin"] == self.first_origin and not self._is_resized):
+    def _may_skip_frozen(self, shards: Shards, description: ModelDescription, frozen_digest: str) -> bool:
+        """The site has loaded itself only the frozen tensors with which the loop started."""
+        if self.first_digest is None:
+            self.first_digest = frozen_digest
+        self.has_model_changed |= frozen_digest != self.first_digest
+        if not self._skip_frozen or not self.has_model_changed:
             return self._skip_frozen
         has_frozen = LocalModel(shards, description, self._tied).has_frozen_tensors
         with self._worker.client._start_collective(shards, self._worker.group) as collective:

@@ -28,7 +28,7 @@ from shardfold._site_loop.rounds import (
     is_live,
     list_bases,
 )
-from shardfold._site_loop.updates import PendingUpdate, UpdateHeader, UpdateStore
+from shardfold._site_loop.updates import FROZEN_DIGEST_NAME, PendingUpdate, UpdateHeader, UpdateStore
 from shardfold._site_loop.uploader import Uploader
 from shardfold._site_loop.worker import (
     MAX_RETRY_DELAY_SECONDS,
@@ -139,7 +139,7 @@ class SiteLoop:
             self._serial = max((update.header.serial for update, _ in self._uploads), default=0)
             worker = Worker(self._client, self._group, f"{loop_id}/download")
             self._downloader = Downloader(
-                worker, self._tied, self._skip_frozen, self._read_first_origin(), options, on_change
+                worker, self._tied, self._skip_frozen, self._read_frozen_digest(), options, on_change
             )
             cleanup.callback(self._downloader.close)
             self._start_download()
@@ -248,18 +248,17 @@ class SiteLoop:
         self._worker.run_on_all_ranks("the opening of state_directory", open_directory)
         return stores[0] if stores else None
 
-    def _read_first_origin(self) -> int | None:
-        """A restarted program loads the frozen tensors that it loaded at its first start."""
+    def _read_frozen_digest(self) -> str | None:
+        """A restarted program loads the frozen tensors of its first start. Differing digests match none."""
         if not self._skip_frozen:
             return None
-        read_origins = self._store.read_first_origins if self._store else list
-        return min(
-            chain(*self._worker.run_on_all_ranks("the read of the origin", read_origins)), default=None
-        )
+        read_digests = self._store.read_frozen_digests if self._store else list
+        digests = set(chain(*self._worker.run_on_all_ranks("the read of the frozen digest", read_digests)))
+        return "".join(sorted(digests)) or None
 
-    def _save_first_origin(self) -> None:
-        if self._store and (origin := self._downloader.first_origin) is not None:
-            self._store.save_first_origin(origin)
+    def _save_frozen_digest(self) -> None:
+        if self._store and (digest := self._downloader.first_digest):
+            self._store.save_frozen_digest(digest)
 
     def _wait_for_action(self) -> Action:
         """Runs on rank 0, so that all ranks act alike. Raises `TimeoutError` to be called again."""
@@ -379,6 +378,11 @@ class SiteLoop:
         """Raises `error` if the model was already resized for `description`."""
         if self._resize is None or description["origin"] == self._resized_origin:
             error.add_note("SiteLoop follows a new layout if its resize= function adapts the model to it.")
+            if self._skip_frozen and self._store and self._downloader.has_model_changed:
+                error.add_note(
+                    "skip_frozen covers only the first frozen tensors. If the site has the current ones, "
+                    f"delete rank-*/{FROZEN_DIGEST_NAME} in {self._state_directory} and restart."
+                )
             raise error
         logger.info("Resizing the model to that of round %d", description["origin"])
         resized_model, self._resized_origin = self._resize(description), description["origin"]
@@ -404,7 +408,7 @@ class SiteLoop:
         if self._base is None:
             self._check_ties(base.description)
             if self._skip_frozen:
-                self._worker.run_on_all_ranks("the save of the origin", self._save_first_origin)
+                self._worker.run_on_all_ranks("the save of the frozen digest", self._save_frozen_digest)
         if self._base is None or self._base.description["origin"] != base.description["origin"]:
             flags = self._worker.run_on_all_ranks(
                 "the model check", lambda: self._detect_temporary_tensors(base)

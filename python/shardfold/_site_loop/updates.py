@@ -16,8 +16,8 @@ from shardfold._tensors import compute_checksum, view_bytes
 from shardfold.errors import InvalidInputError
 from shardfold.views import UpdateKind
 
-# Under `skip_frozen`, this file has the `origin` of the model with which the site's first loop started.
-ORIGIN_NAME = "first-origin"
+# Under `skip_frozen`, this file identifies the frozen tensors with which the site's first loop started.
+FROZEN_DIGEST_NAME = "frozen-digest"
 
 
 @dataclass
@@ -124,13 +124,13 @@ class UpdateStore:
         self._tensor_checksums[update.header.serial] = [zlib.crc32(line), compute_checksum(tensors.values())]
         self.save_header(update.header)
 
-    def read_first_origins(self) -> list[int]:
+    def read_frozen_digests(self) -> list[str]:
         """Also reads those of the other ranks, because a restart can have another number of ranks."""
         with self._convert_errors():
-            return [int(path.read_bytes()) for path in self.directory.parent.glob(f"rank-*/{ORIGIN_NAME}")]
+            return [path.read_text() for path in self.directory.parent.glob(f"rank-*/{FROZEN_DIGEST_NAME}")]
 
-    def save_first_origin(self, origin: int) -> None:
-        self._replace_file(ORIGIN_NAME, [f"{origin}\n".encode()])
+    def save_frozen_digest(self, digest: str) -> None:
+        self._replace_file(FROZEN_DIGEST_NAME, [digest.encode()])
 
     def list_serials(self) -> list[int]:
         return sorted(int(path.stem) for path in self.directory.glob("*.json") if path.stem.isdecimal())

@@ -84,6 +84,14 @@ impl RoundResult {
         Self { round: download.name.round, byte_count: layout.count_bytes(), layout, download, reader, model, geometry }
     }
 
+    /// Identifies the frozen tensors and their values. It also depends on their slices, but not on the other tensors'.
+    pub fn compute_frozen_digest(&self) -> Digest {
+        let layout_id = self.model.frozen.as_ref().map(|frozen| frozen.layout.compute_id()).unwrap_or_default();
+        let slices = self.download.slices.iter().skip(self.model.vector.slice_count as usize);
+        let slice_digests: Vec<u8> = slices.flat_map(|slice| slice.digest.0).collect();
+        Digest::hash_parts(&[&layout_id.0, &slice_digests])
+    }
+
     /// Leaves the model's frozen tensors out of the download.
     pub fn skip_frozen_tensors(self) -> Self {
         Self::new(self.download, self.reader, self.model, false)

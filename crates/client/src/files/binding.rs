@@ -17,7 +17,8 @@ use crate::source::RangeSource;
 const COMPARISON_CHUNK_BYTES: u64 = 64 << 10;
 /// An unexpected matrix is compared only with those that have this many of its first bytes.
 const PREFIX_BYTES: u64 = 4 << 10;
-const WRAPPER_ATTRIBUTES: [&str; 4] = ["module", "_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"];
+pub(super) const WRAPPER_ATTRIBUTES: [&str; 4] =
+    ["module", "_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"];
 const UNWRAP_ADVICE: &str = "torch.distributed.checkpoint.state_dict.get_model_state_dict(model) returns the names \
                              without the wrappers of torch.compile, DistributedDataParallel and activation checkpointing";
 /// Published files hold these buffers, and the state dicts of current transformers do not.

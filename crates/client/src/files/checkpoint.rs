@@ -11,6 +11,7 @@ use std::time::SystemTime;
 use shardfold_core::error::{Error, Result};
 use shardfold_core::layout::Layout;
 
+use super::binding::WRAPPER_ATTRIBUTES;
 use super::tensor_set::{read_header, read_index};
 use super::walk::{MIN_SEARCH_DEPTH, walk_directories};
 use super::{build_file_error, distcp, format_list, zip_saves};
@@ -215,9 +216,6 @@ impl CheckpointDirectory {
                 && depth == 1
                 && !directory.file_names.contains(MODEL_CARD_NAME)
                 && !path.file_name().unwrap_or_default().to_string_lossy().starts_with(TRAINER_DIRECTORY_PREFIX);
-            if is_further_adapter {
-                continue;
-            }
             let is_later_pickle = |name: &&String| {
                 // Deeper directories can be caches of other models, so only the content counts there.
                 let has_library_name = is_pickle_name(name) && depth <= MIN_SEARCH_DEPTH;
@@ -250,16 +248,16 @@ impl CheckpointDirectory {
                 );
                 return Err(build_file_error(&self.path, cause));
             }
-            let is_later_copy = |name: &&String| {
-                name.ends_with(".safetensors")
-                    && !name.starts_with('.')
-                    && directory.get_modified_at(name) > saved_at
-                    && directory
-                        .read_file_tensor_names(name)
-                        .into_iter()
-                        .flatten()
-                        .any(|name| tensor_names.contains(&name))
-            };
+            let is_later_copy =
+                |name: &&String| {
+                    name.ends_with(".safetensors")
+                        && !name.starts_with('.')
+                        && !(is_further_adapter && *name == PEFT_WEIGHTS_NAME)
+                        && directory.get_modified_at(name) > saved_at
+                        && directory.read_file_tensor_names(name).into_iter().flatten().any(|name| {
+                            tensor_names.contains(&name) || tensor_names.contains(&convert_live_name(&name))
+                        })
+                };
             if let Some(name) = directory.file_names.iter().find(is_later_copy) {
                 let cause = format!(
                     "{} is newer than the directory's checkpoint, and has its tensors; name the file or index to send",
@@ -344,6 +342,12 @@ impl CheckpointDirectory {
         let stored = self.list_replaced_files(&stem).into_iter().filter(|name| name.ends_with(".safetensors"));
         let stored_names = stored.filter_map(|name| self.read_file_tensor_names(&name)).flatten();
         Ok(stored_names.chain(indexed.flat_map(|found| found.weight_map.keys().cloned())).collect())
+    }
+
+    /// Returns whether a library has saved the checkpoint, and so may have renamed its tensors.
+    pub fn is_library_save(&self) -> bool {
+        self.file_names.contains("config.json")
+            && !self.checkpoints.iter().any(|found| found.is_index_fetched && found.single_name.is_none())
     }
 
     /// Returns a library's `.bin` file that holds the same kind of model as `layout`.
@@ -469,6 +473,15 @@ pub(super) fn find_common_name<'a>(names: &'a [String], layout: &'a Layout) -> O
     [(&held, &fetched), (&fetched, &held)].into_iter().find_map(|(prefixed, plain)| {
         prefixed.iter().copied().flat_map(iterate_name_suffixes).find(|suffix| plain.contains(suffix))
     })
+}
+
+/// Removes from `name` the attributes of wrappers such as `torch.compile`, and the name of a LoRA adapter.
+fn convert_live_name(name: &str) -> String {
+    let mut parts: Vec<_> = name.split('.').filter(|part| !WRAPPER_ATTRIBUTES.contains(part)).collect();
+    if matches!(parts[..], [.., "lora_A" | "lora_B", _, _]) {
+        parts.remove(parts.len() - 2);
+    }
+    parts.join(".")
 }
 
 /// Yields `a.b.c`, `b.c` and `c`.

@@ -66,7 +66,10 @@ pub(crate) fn check_skipped_tensors(path: &Path, layout: &Layout, skipped: &Layo
     let effect = match (checkpoint::find_common_name(&replaced_names, skipped), hidden_name) {
         (Some(name), _) => format!("delete its frozen tensors, such as {name:?}"),
         (None, Some(name)) => format!("hide the frozen tensors in {name}"),
-        (None, None) => return Ok(()),
+        (None, None) => match replaced_names.iter().find(|name| !layout.metadata.contains_key(*name)) {
+            Some(name) if directory.is_library_save() => format!("delete tensors that may be frozen, such as {name:?}"),
+            _ => return Ok(()),
+        },
     };
     let cause = format!(
         "--skip-frozen would {effect}; name another output, or omit that option, which downloads no frozen tensor that \
