@@ -1,9 +1,11 @@
 """What a restore of the coordinators can still lose."""
 
+from tests.support.command import wait_until
 from tests.support.disks import restore_disk, save_disk
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.recovery import (
     LostPeriod,
+    fail_metadata_writes,
     recover_after_all_reports,
     restore_block_snapshots,
     restore_coordinators,
@@ -49,3 +51,23 @@ def test_restore_keeps_more_records_than_the_aggregators_have_space_for(start_cl
     recovered = recover_after_all_reports(cluster)
     with check_promise():
         assert recovered["missing_rounds"] == []
+
+
+@known_bug("N143", "a round that no aggregator has stored is announced, and a restore frees its number")
+def test_restore_keeps_the_number_of_a_round_that_no_aggregator_has_stored(cluster):
+    snapshots, aggregators = save_coordinators(cluster), cluster.list_nodes("aggregator")
+    cluster.run_command("schedule", "set", every="1s", cutoff="10m", deadline="10m").expect_success()
+    cluster.run_command("round", "next", site=1).expect_success()
+    cluster.run_command("site", "revoke", 4).expect_success()
+    with fail_metadata_writes(cluster, aggregators):
+        abort = cluster.start_command("round", "abort", 1)
+        announced = cluster.run_command("round", "next", after=1, site=1).expect_success()["round"]
+        abort.kill()
+        cluster.kill_nodes(*snapshots)
+    restore_coordinators(cluster, snapshots)
+    recover_after_all_reports(cluster)
+    shown = wait_until(
+        lambda: cluster.run_command("round", "show", announced), "round", lambda result: result.exit_code == 0
+    )
+    with check_promise():
+        assert shown.last_line["state"] == "aborted"

@@ -24,6 +24,8 @@ const STORE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Once no write quorum has stored a head for this long, a reply is refused after `STORE_TIMEOUT`. Until then it waits,
 /// because each repetition of a change may be another entry, which slow disks would never catch up with.
 const OUTAGE_DURATION: Duration = Duration::from_secs(5);
+/// After a stall this long, a round is announced although no aggregator has stored its opening. Its cutoff does not wait.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const UNCONFIRMED_MESSAGE: &str = "the last changes are in effect but unconfirmed, because too few failure domains have \
      stored them; start aggregators until two domains run. For a lost one, start its config.toml on an empty disk, on any \
      machine";
@@ -191,7 +193,9 @@ impl Confirmations {
             && let Err(stalled_at) = self.wait_until_stored(head).await
         {
             if needs_no_later_change(request, &response, self.get_last_ended_round(head.timeline))
-                || announced_round.is_some_and(|round| self.is_opening_stored(head.timeline, round))
+                || announced_round.is_some_and(|round| {
+                    stalled_at.elapsed() > ANNOUNCEMENT_TIMEOUT || self.is_opening_stored(head.timeline, round)
+                })
             {
                 break;
             }
