@@ -20,7 +20,10 @@ A probe that also asks whether its peer leads did not help, and was undone.
 The client's own probe of the leader arrives in that time. Early timeouts still lead to a relay, which by calculation is faster than another dial.
 Beyond a gateway or a proxy, the follower sees only the last hop's round trip, so such a site can still move the leadership.
 
-**Tests.** In tests/test_link_queues.py: `test_first_dial_that_times_out_in_the_uplink_queue_moves_no_leadership`, and
-`test_site_offers_through_an_uplink_with_a_queue_of_11_seconds` with its limits unchanged. That took 104 to 110 s with its setup in six runs.
+**What remains.** The fix is partial. `test_site_offers_through_an_uplink_with_a_queue_of_11_seconds` took 104 to 110 s with its setup in six runs. In an independent review,
+by a model, the offer needed over 120 s in 1 of 15 runs on a loaded machine, without any handover.
+
+**Tests.** `test_first_dial_that_times_out_in_the_uplink_queue_moves_no_leadership` in tests/test_link_queues.py. The test with a queue of 11 s is an expected failure again,
+with its limits and workload unchanged: tests/known_issues/test_link_queues.py.
 
 **Cost.** One more socket for each address that times out, for up to 60 s. The offer still takes about nine round trips.

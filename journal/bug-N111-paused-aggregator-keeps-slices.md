@@ -12,6 +12,10 @@ Also, `plan_load_shedding` had no median if the other owners had finished in und
 **Fix.** Reports have `paused_ms`, and the rate includes it. One pause counts for at most 2 s, one sample, so the peak rate of an aggregator that has hung once stays high.
 An owner that has finished without a measurement contributes its mean rate to the median.
 
-**Tests.** tests/test_pauses.py, and `move_slices_from_a_mostly_paused_aggregator_although_the_others_finished_at_once`.
+**What remains.** The fix is partial. In an independent review, by a model, the process test missed its limit of 50 s in 11 of 27 runs on a loaded machine, and most passes were near it.
+Both slices had left the paused aggregator after 9 s. It may remain the replica of other slices, but that cause is unconfirmed.
+
+**Tests.** `move_slices_from_a_mostly_paused_aggregator_although_the_others_finished_at_once`. The process test is an expected failure again, with its limits and workload unchanged:
+tests/known_issues/test_pauses.py.
 
 **Cost.** A field in the reports. A short round with one slow aggregator now moves slices, and so has resends, if that gains 5 s.

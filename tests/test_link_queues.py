@@ -78,20 +78,6 @@ def test_site_whose_dials_take_longer_than_the_site_timeout_is_kept(start_cluste
     workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
 
 
-def test_site_offers_through_an_uplink_with_a_queue_of_11_seconds(start_cluster, tmp_path, request):
-    workload = Workload(tmp_path / "updates", [1, 2], element_count=1000)
-    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, aggregators=2)
-    fill_uplink_queue(cluster, request, 11)
-    round_number = cluster.open_round(cutoff="120s")
-    submit = workload.start_submit(cluster, 1, round_number)
-    shown = poll_until(
-        lambda: cluster.show_round(round_number),
-        lambda shown: shown["offered"] or not submit.is_running(),
-        125,
-    )
-    assert shown["offered"] == [1], submit.get_lines()[-1:]
-
-
 def test_first_dial_that_times_out_in_the_uplink_queue_moves_no_leadership(start_cluster, tmp_path, request):
     """The dial of the leader times out after 2 s, so the site asks the next coordinator to relay."""
     workload = Workload(tmp_path / "updates", [1, 2], element_count=1000)

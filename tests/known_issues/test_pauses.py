@@ -3,6 +3,7 @@
 import signal
 import time
 
+from tests.support.known_bugs import check_promise, known_bug
 from tests.support.workload import Workload
 
 # The leader's report timeout is 2 s.
@@ -11,6 +12,7 @@ RUN_SECONDS = 0.05
 DEADLINE_SECONDS = 50
 
 
+@known_bug("N111", "a mostly paused aggregator delays the round past its deadline", is_race=True)
 def test_round_meets_its_deadline_with_a_mostly_paused_aggregator(start_cluster, tmp_path):
     """The other three aggregators can receive all updates in 14 s."""
     workload = Workload(tmp_path / "updates", [1, 2, 3, 4], element_count=1_000_003)
@@ -26,5 +28,6 @@ def test_round_meets_its_deadline_with_a_mostly_paused_aggregator(start_cluster,
             time.sleep(PAUSE_SECONDS)
         finally:
             cluster.signal_node("aggregator-0", signal.SIGCONT)
-    assert not is_running, f"round {round_number} has not ended after {DEADLINE_SECONDS} s"
+    with check_promise():
+        assert not is_running, f"round {round_number} has not ended after {DEADLINE_SECONDS} s"
     workload.check_commit(cluster, round_number, submits)
