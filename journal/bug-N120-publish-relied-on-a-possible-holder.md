@@ -10,7 +10,11 @@ With an unreadable file that was permanent, not a race.
 **Fix.** A download marks each slice whose copies are unreported, and the publish then stores the frozen tensors again. It also repeats the
 request for the download while it waits for the first reports to a new leader.
 
+**A regression of the first fix**, which an independent test, by a model, found: holders that needed over a second to list a cold round counted as having no copy, so
+publishing the stored values changed the model. A download now also says that a listing is under way, and the publish waits for it, up to `--leader-timeout`
+(`test_publish_waits_for_the_listing_of_cold_frozen_tensors`).
+
 **Test.** `test_publish_stores_frozen_tensors_whose_last_copy_is_unreadable` in `tests/test_frozen_tensors.py` fails without the fix.
 The first test is unchanged.
 
-**Cost.** One optional field in a response. The check needs this release on the leader and in the publishing client.
+**Cost.** Two optional fields in a response. The check needs this release on the leader and in the publishing client.

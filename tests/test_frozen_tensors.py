@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
 
-from tests.support.command import EXIT_USAGE, wait_until
+from tests.support.command import EXIT_USAGE, FAILPOINTS_BINARY, wait_until
 from tests.support.disk_errors import DiskErrors
 from tests.support.reference import assert_same_tensors
 
@@ -63,6 +63,26 @@ def test_publish_stores_frozen_tensors_whose_last_copy_is_unreadable(start_clust
     )
     output = cluster.fetch_round(publish_model(cluster, path), ".safetensors")
     assert_same_tensors(load_file(output), load_file(path))
+
+
+def test_publish_waits_for_the_listing_of_cold_frozen_tensors(start_cluster, save_model):
+    path = save_model(1, size=4096)
+    options = {"aggregators": 2, "coordinators": 1, "keep_rounds": 100, "binary": FAILPOINTS_BINARY}
+    cluster = start_cluster(path, [1], **options)
+    # With this many slices, only the last few rounds are hot.
+    origin = publish_model(cluster, path, freeze="embed", slices=256)
+    for _ in range(9):
+        last_round = publish_model(cluster, path)
+    holders = cluster.list_nodes("aggregator")
+    wait_until(
+        lambda: all(any(cluster.get_data_directory(node).glob(f"cold/0/{origin}/*")) for node in holders),
+        "cold round",
+    )
+    cluster.kill_nodes(*cluster.list_nodes())
+    cluster.start_nodes(*cluster.list_nodes("coordinator"))
+    cluster.start_nodes(*holders, failpoints="aggregator-after-cold-listing=sleep(4000)")
+    publish_model(cluster, path)
+    cluster.run_command("model", "rollback", last_round).expect_success()
 
 
 def test_frozen_tensor_is_found_under_its_tied_name(start_cluster, save_model):

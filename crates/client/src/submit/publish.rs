@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
@@ -203,7 +203,7 @@ impl Client {
 
     /// Returns `None` unless a working aggregator has reported each slice. It waits for the first reports to a new leader.
     async fn fetch_readable_manifest(&self, round: RoundId) -> Result<Option<Download>> {
-        let mut had_all_reports = false;
+        let (mut had_all_reports, started_at) = (false, Instant::now());
         loop {
             let download = self.fetch_manifest(round).await?;
             let nodes = self.list_nodes().await?;
@@ -213,8 +213,14 @@ impl Client {
                 return Ok(Some(download));
             }
             // `download` reflects all reports only if the leader had them both before and after it.
-            let has_all_reports =
-                !nodes.iter().any(|node| node.role == NodeRole::Aggregator && node.state == NodeState::Unknown);
+            let is_indexing = download.slices.iter().any(|slice| slice.is_indexing);
+            if is_indexing && started_at.elapsed() > self.timeout {
+                let message =
+                    format!("an aggregator has not listed its files of round {round}, which has the frozen tensors");
+                return Err(Error::new(ErrorCode::Unavailable, message));
+            }
+            let has_all_reports = !is_indexing
+                && !nodes.iter().any(|node| node.role == NodeRole::Aggregator && node.state == NodeState::Unknown);
             if had_all_reports && has_all_reports {
                 return Ok(None);
             }

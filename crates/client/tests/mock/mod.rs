@@ -89,7 +89,7 @@ impl MockCluster {
             let mut bytes = vec![0; get_length(&range)];
             result.read_range(range.start, &mut bytes).unwrap();
             let holders = [slice.0, slice.0 + 1].map(|index| index % aggregator_count as u32).into();
-            SliceLocation { digest: Digest::hash_parts(&[&bytes]), holders, is_unreported: false }
+            SliceLocation { digest: Digest::hash_parts(&[&bytes]), holders, is_unreported: false, is_indexing: false }
         };
         let download = Download {
             frozen: None,

@@ -168,6 +168,9 @@ impl Leader {
                 if holders.is_empty() {
                     holders.extend(self.aggregators.iterate_entries().map(|(index, _)| index).find(may_hold));
                 }
+                let is_indexing = is_unreported
+                    && (self.aggregators.iterate_entries())
+                        .any(|(_, entry)| entry.are_copies_readable() && !entry.cold.has_indexed(id));
                 let get_endpoint_index = |holder| {
                     *endpoint_indexes.entry(holder).or_insert_with(|| {
                         let aggregator = &self.aggregators[holder];
@@ -177,7 +180,7 @@ impl Leader {
                     })
                 };
                 let holders = holders.into_iter().map(get_endpoint_index).collect();
-                slices.push(SliceLocation { digest, holders, is_unreported });
+                slices.push(SliceLocation { digest, holders, is_unreported, is_indexing });
             }
             slices
         };

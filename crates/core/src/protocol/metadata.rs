@@ -82,12 +82,13 @@ pub(crate) fn expand_opened_rounds(opened: Option<&RoundSet>, last_round: RoundI
 }
 
 impl MetadataHead {
-    /// Returns false if an unconfirmed commit has replaced the latest round that a restore would return to.
+    /// Returns false if an unconfirmed commit has replaced the latest round that a restore would return to. A leader before
+    /// release 0.5.0 names no confirmed round.
     pub fn keeps_confirmed_commit(&self) -> bool {
         let RoundSets { committed, kept, .. } = &self.rounds;
         let confirmed = committed.iter().rev().find(|&round| round <= self.last_confirmed_round.0);
         let mut later_rounds = committed.iter().rev().take_while(|&round| Some(round) >= confirmed);
-        confirmed == committed.max() || later_rounds.all(|round| kept.contains(round))
+        confirmed.is_none() || confirmed == committed.max() || later_rounds.all(|round| kept.contains(round))
     }
 
     pub fn get_last_ended_round(&self) -> RoundId {

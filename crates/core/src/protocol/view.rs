@@ -169,6 +169,9 @@ pub struct SliceLocation {
     /// No aggregator has reported a readable copy, so `holders` are only those that may have one.
     #[serde(default)]
     pub is_unreported: bool,
+    /// It is unreported, and an aggregator is still listing the round's files, so a report of a copy may follow.
+    #[serde(default)]
+    pub is_indexing: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
