@@ -55,7 +55,7 @@ def test_restore_recovers_what_followed_the_backup(start_cluster, workload):
         cluster.wipe_disk(node)
         assert restore_backup(cluster, backup_path, node).expect_success()["latest_committed_round"] == 9
     assert "shardfold recover" in run_shardfold("local", "start", cluster.directory).last_line["message"]
-    assert cluster.run_command("recover").expect_success()["latest_committed_round"] == 18
+    assert recover_after_all_reports(cluster)["latest_committed_round"] == 18
 
     assert cluster.run_command("round", "list").expect_success() == expected_rounds
     assert cluster.run_command("settings", "show").expect_success()["keep_rounds"] == 50

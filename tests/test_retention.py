@@ -50,15 +50,24 @@ def test_only_kept_and_pinned_rounds_remain(start_cluster, tmp_path, element_cou
     workload = Workload(tmp_path, range(1, 5), element_count)
     cluster = start_cluster(workload.model_path, workload.sites, keep_rounds=2, slices=SLICE_COUNT)
 
+    def has_small_metadata():
+        """Allows a page for each of six records, the head, the configuration and the actions."""
+        directories = [
+            cluster.get_data_directory(node) / "metadata" for node in cluster.list_nodes("aggregator")
+        ]
+        try:
+            sizes = [[path.stat().st_size for path in directory.iterdir()] for directory in directories]
+        except FileNotFoundError:  # A temporary file was renamed.
+            return False
+        return all(len(file_sizes) <= 9 and max(file_sizes) <= 4096 for file_sizes in sizes)
+
     def wait_for_two_copies(round_count):
         copy_bytes = workload.update_bytes + SLICE_COUNT * FILE_OVERHEAD_BYTES
-        # A page for each of the six rounds' records, and one for the head, the configuration and the actions.
-        max_metadata_bytes = len(cluster.list_nodes("aggregator")) * 7 * 4096
 
         def is_expected(sizes):
             total_bytes, metadata_bytes = sizes
             sum_bytes = (total_bytes - metadata_bytes) / (2 * round_count)
-            return workload.update_bytes <= sum_bytes <= copy_bytes and metadata_bytes <= max_metadata_bytes
+            return workload.update_bytes <= sum_bytes <= copy_bytes and has_small_metadata()
 
         wait_until(
             lambda: (get_disk_bytes(cluster, "aggregator"), get_metadata_bytes(cluster)),
