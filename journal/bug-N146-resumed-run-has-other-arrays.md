@@ -8,7 +8,8 @@ that array untrained, which halved the update. A run that only evaluated used th
 **Cause.** A run without the frozen tensors could not change the metadata, and left an earlier run's record. Every tied name was appended to a record. Evaluation ignored
 that the order was only presumed.
 
-**Fix.** Such a run downloads the frozen tensors and replaces the record, which names them as omitted. A record is used as it is. Evaluation in a presumed order raises
+**Fix.** Such a run downloads the frozen tensors and replaces the record, which names them as omitted. So does one on a list's names, whose order would be
+trusted without a record. A record is used as it is. Evaluation in a presumed order raises
 if the run never trains, and is otherwise skipped until a node has replied.
 
 **Test.** `test_resumed_run_omits_the_frozen_arrays_that_the_last_run_omitted`, `test_resumed_run_omits_the_tied_names_that_the_last_run_omitted` and

@@ -143,6 +143,13 @@ def test_resumed_run_omits_the_frozen_arrays_that_the_last_run_omitted(cluster):
     assert grid.run_strategy({}, 1, array_names=["head", "body"]) == {"head": 4, "body": 1}
 
 
+def test_resumed_run_omits_a_frozen_array_of_a_list(cluster):
+    cluster.connect_operator().publish(build_ones("0", "1", "2"), freeze="0")
+    grid = LocalGrid(cluster, lambda arrays: {"1": arrays["1"] + 1})
+    assert grid.run_strategy(build_ones("1", "2"), 1) == {"1": 2, "2": 1}
+    assert grid.run_strategy({}, 1) == {"1": 3, "2": 1}
+
+
 def test_resumed_run_omits_the_tied_names_that_the_last_run_omitted(cluster, tmp_path):
     save_file(build_ones("embedding"), path := tmp_path / "tied.safetensors", {"head": "embedding"})
     cluster.connect_operator().publish(path, new_layout=True)

@@ -197,11 +197,13 @@ class ShardfoldFedAvg(FedAvg):
         """Also records the order of the arrays, if a resumed run would otherwise not know it."""
         resumed_names = build_resumed_names(model, self.tied)
         is_same_order = list(resumed_names.items()) == list(self._stored_names.items())
-        is_known = self._base is not None or read_stored_names(model) or has_evident_order(resumed_names)
+        is_trusted = read_stored_names(model) or has_evident_order(resumed_names)
+        is_known = self._base is not None or is_trusted
         omitted_names = {spec["name"] for spec in model["frozen"]} - stored.keys()
         metadata = {}
-        # A change of the metadata needs the frozen tensors. They are fetched only to replace another record.
-        if not (is_same_order and is_known) and (not omitted_names or read_stored_names(model)):
+        # A change of the metadata needs the frozen tensors. They are fetched only if a resumed run would
+        # otherwise trust another order.
+        if not (is_same_order and is_known) and (not omitted_names or is_trusted):
             metadata[ORDER_KEY] = encode_stored_names(self._stored_names, model)
             if omitted_names:
                 _, latest = self._waiting_operator.fetch_arrays(progress=False)
