@@ -6,7 +6,7 @@
 
 **Cause.** The check looked for the frozen tensors' names.
 
-**Fix.** Beside `config.json`, a checkpoint that `fetch` did not write is refused if it has any tensor that is neither updated nor tied.
+**Fix.** A directory whose index `fetch` did not write, or a file beside `config.json`, is refused if it has any tensor that is neither updated nor tied.
 
 **Test.** `test_skip_frozen_deletes_no_renamed_frozen_tensor` in tests/test_checkpoint_directories.py.
 

@@ -4,6 +4,7 @@ import fcntl
 import json
 import os
 import pickle
+import zipfile
 
 import numpy as np
 import pytest
@@ -186,8 +187,10 @@ def test_skip_frozen_deletes_no_renamed_frozen_tensor(start_cluster, tmp_path):
     save_in_order(
         directory, {"model.safetensors": {name.replace("embed", "wte"): MODEL[name] for name in MODEL}}
     )
-    (directory / "config.json").touch()
     cluster.run_command("fetch", directory, "--skip-frozen").expect_error(EXIT_USAGE, "wte")
+    (directory / "config.json").touch()
+    for output in (directory, directory / "model.safetensors"):
+        cluster.run_command("fetch", output, "--skip-frozen").expect_error(EXIT_USAGE, "wte")
     save_file({name: MODEL[name] for name in ("layer", "norm")}, directory / "model.safetensors")
     cluster.run_command("fetch", directory, "--skip-frozen").expect_success()
 
@@ -266,6 +269,16 @@ def test_earlier_saves_and_training_state_are_ignored(start_cluster, tmp_path):
     save_in_order(directory, files | {"model.safetensors": trained} | state)
     round_number = cluster.run_round({1: directory, 2: directory})
     assert np.load(cluster.fetch_round(round_number)).tolist() == (2 * VECTOR).tolist()
+
+
+def test_archive_of_very_many_members_is_not_searched(start_cluster, tmp_path):
+    """Its directory could exceed the client's memory bound. The last member shows whether it was read."""
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
+    save_in_order(directory, {"model.safetensors": MODEL})
+    with zipfile.ZipFile(directory / "samples.npz", "w") as archive:
+        for name in [*range(250_000), "embed"]:
+            archive.writestr(f"{name}.npy", b"")
+    cluster.submit_update(1, directory, cluster.open_round([1], min_sites=1)).expect_success()
 
 
 def test_later_download_into_a_deep_cache_is_ignored(start_cluster, tmp_path):

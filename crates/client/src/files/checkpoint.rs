@@ -344,10 +344,9 @@ impl CheckpointDirectory {
         Ok(stored_names.chain(indexed.flat_map(|found| found.weight_map.keys().cloned())).collect())
     }
 
-    /// Returns whether a library has saved the checkpoint, and so may have renamed its tensors.
-    pub fn is_library_save(&self) -> bool {
-        self.file_names.contains("config.json")
-            && !self.checkpoints.iter().any(|found| found.is_index_fetched && found.single_name.is_none())
+    /// Returns whether `fetch` is known to have written the checkpoint. A library's save may have renamed its tensors.
+    pub fn is_fetched(&self) -> bool {
+        self.checkpoints.iter().any(|found| found.is_index_fetched && found.single_name.is_none())
     }
 
     /// Returns a library's `.bin` file that holds the same kind of model as `layout`.

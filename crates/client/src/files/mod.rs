@@ -63,11 +63,13 @@ pub(crate) fn check_skipped_tensors(path: &Path, layout: &Layout, skipped: &Layo
     // The name of an updated tensor can end with that of a frozen one.
     let updated_names: std::collections::HashSet<_> = layout.tensors.iter().map(|tensor| &tensor.name).collect();
     replaced_names.retain(|name| !updated_names.contains(name));
+    let may_be_renamed =
+        if path.is_dir() { !directory.is_fetched() } else { path.with_file_name("config.json").exists() };
     let effect = match (checkpoint::find_common_name(&replaced_names, skipped), hidden_name) {
         (Some(name), _) => format!("delete its frozen tensors, such as {name:?}"),
         (None, Some(name)) => format!("hide the frozen tensors in {name}"),
         (None, None) => match replaced_names.iter().find(|name| !layout.metadata.contains_key(*name)) {
-            Some(name) if directory.is_library_save() => format!("delete tensors that may be frozen, such as {name:?}"),
+            Some(name) if may_be_renamed => format!("delete tensors that may be frozen, such as {name:?}"),
             _ => return Ok(()),
         },
     };

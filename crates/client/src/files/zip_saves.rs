@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, Read};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use zip::ZipArchive;
@@ -13,6 +14,8 @@ const EXTENSIONS: [&str; 6] = [".bin", ".pt", ".pth", ".ckpt", ".tar", ".npz"];
 /// The pickle has about 100 bytes for each tensor, and none of their values.
 const MAX_PICKLE_BYTES: u64 = 64 << 20;
 const MAX_KEY_BYTES: usize = 4096;
+/// `ZipArchive` takes about 230 bytes for each member. An archive with more is taken for a data set.
+const MAX_MEMBER_COUNT: u64 = 250_000;
 
 pub(super) fn has_archive_extension(name: &str) -> bool {
     EXTENSIONS.iter().any(|extension| name.ends_with(extension))
@@ -21,7 +24,8 @@ pub(super) fn has_archive_extension(name: &str) -> bool {
 /// Returns whether the file at `path` has a tensor with one of `tensor_names`. A pickle's key may have a dotted prefix.
 pub(super) fn has_any_tensor(path: &Path, tensor_names: &BTreeSet<String>) -> bool {
     let search_archive = || {
-        let mut archive = ZipArchive::new(BufReader::new(File::open(path).ok()?)).ok()?;
+        let file = File::open(path).ok().filter(|file| read_zip64_member_count(file) <= Some(MAX_MEMBER_COUNT))?;
+        let mut archive = ZipArchive::new(BufReader::new(file)).ok()?;
         for index in 0..archive.len() {
             let member = archive.by_index(index).ok()?;
             let name = String::from_utf8_lossy(member.name_raw()).into_owned();
@@ -37,6 +41,13 @@ pub(super) fn has_any_tensor(path: &Path, tensor_names: &BTreeSet<String>) -> bo
         None
     };
     path.is_file() && search_archive() == Some(true)
+}
+
+/// Reads the record that precedes the last 42 bytes of an archive with over 65,535 members and no comment.
+fn read_zip64_member_count(file: &File) -> Option<u64> {
+    let mut record = [0; 56];
+    file.read_exact_at(&mut record, file.metadata().ok()?.len().checked_sub(56 + 42)?).ok()?;
+    Some(u64::from_le_bytes(*record[32..].first_chunk()?)).filter(|_| record.starts_with(b"PK\x06\x06"))
 }
 
 /// Returns the string at the start of `pickle` if a tensor follows it. In an optimizer's state, a dict follows each name.
