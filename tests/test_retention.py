@@ -59,7 +59,10 @@ def test_only_kept_and_pinned_rounds_remain(start_cluster, tmp_path, element_cou
             sizes = [[path.stat().st_size for path in directory.iterdir()] for directory in directories]
         except FileNotFoundError:  # A temporary file was renamed.
             return False
-        return all(len(file_sizes) <= 9 and max(file_sizes) <= 4096 for file_sizes in sizes)
+        return all(
+            len(file_sizes) <= 9 and max(file_sizes) <= 4096 and sum(file_sizes) <= 29_200
+            for file_sizes in sizes
+        )
 
     def wait_for_two_copies(round_count):
         copy_bytes = workload.update_bytes + SLICE_COUNT * FILE_OVERHEAD_BYTES
