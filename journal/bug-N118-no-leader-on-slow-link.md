@@ -17,7 +17,7 @@ last TCP handshake, which a full queue raises and a partition does not. A voter 
 | 1 Mbit/s, 5 | 25 | 27 | 3, 5 |
 | 0.5 Mbit/s, 5 | Not run | Over 110 | 15, 16 |
 
-**Test.** tests/test_leader_outages.py, `test_coordinators_on_a_slow_link_elect_a_leader_after_an_outage`. At 0.5 Mbit/s it had passed without the fix, so it uses 0.25.
+**Test.** tests/test_leader_outages.py, `test_coordinators_on_a_slow_link_elect_a_leader_after_an_outage`. At 0.5 Mbit/s it had passed without the fix, so it also runs at 0.25.
 
 **Cost.** When a partition without any majority ends, a vote can wait for an earlier one's dial, by calculation up to 2 s. A follower that takes no new connections
 is ignored up to 6 s later.

@@ -1,11 +1,13 @@
 """A leader that sites cannot reach, or that loses its quorum at the cutoff."""
 
+import re
 import signal
 import time
 
 import pytest
 
 from tests.support.command import wait_until
+from tests.support.connections import get_node_address
 from tests.support.polling import list_failures
 from tests.support.resources import list_descriptors
 from tests.support.workload import Workload
@@ -43,6 +45,24 @@ def test_handover_of_a_blocked_leader_makes_no_waiting_site_late(cluster, worklo
         pytest.skip("the submits started less than 1 s before the cutoff")
     failures = list_failures(submits.values(), COMMAND_TIMEOUT_SECONDS)
     assert failures == []
+
+
+def test_one_relayed_request_of_one_site_moves_no_leadership(cluster):
+    leader, profile = cluster.get_leader(), cluster.get_profile(1)
+    nodes = sorted(cluster.list_nodes("coordinator"), key=lambda node: node != leader)
+    addresses = ["{}:{}".format(*get_node_address(cluster, node)) for node in nodes]
+    profile.write_text(re.sub(r"coordinators = \[[^]]*]", f"coordinators = {addresses}", profile.read_text()))
+    # The leader refuses a handover if a site has reached it in the last 3 s.
+    time.sleep(4)
+    block_leader(cluster, [1])
+    started_at = time.monotonic()
+    cluster.run_command("round", "show", 1, site=1).expect_success()
+    if time.monotonic() > started_at + 2.5:
+        pytest.skip("the relayed requests may have been 2 s apart")
+    cluster.network.heal_partitions()
+    # A follower asks for the leadership 1 s after a relay.
+    time.sleep(5)
+    assert "hands over" not in (cluster.directory / "nodes" / leader / "log").read_text()
 
 
 @pytest.mark.parametrize("fault", ["stateful firewall", "large packets lost"])
@@ -138,15 +158,18 @@ def test_leader_that_drops_new_connections_at_the_cutoff_makes_no_waiting_site_l
     workload.check_commit(cluster, round_number, submits)
 
 
-def test_coordinators_on_a_slow_link_elect_a_leader_after_an_outage(cluster):
+@pytest.mark.parametrize(("megabits_per_second", "leader_timeout"), [(0.25, "90s"), (0.5, "40s")])
+def test_coordinators_on_a_slow_link_elect_a_leader_after_an_outage(
+    cluster, megabits_per_second, leader_timeout
+):
     coordinators = cluster.list_nodes("coordinator")
     ports = [port for node in coordinators for port in cluster.get_listen_ports(node)]
-    cluster.network.limit_shared_link(coordinators, ports, 0.25)
+    cluster.network.limit_shared_link(coordinators, ports, megabits_per_second)
     for node in coordinators:
         cluster.network.cut_link(node, ports)
     time.sleep(10)
     cluster.network.heal_partitions()
-    cluster.run_command("round", "open", leader_timeout="90s").expect_success()
+    cluster.run_command("round", "open", leader_timeout=leader_timeout).expect_success()
 
 
 def test_sites_are_served_when_most_cannot_reach_the_leader(cluster, workload):

@@ -85,8 +85,10 @@ pub struct ClientTraffic {
     contacts: Mutex<Contacts>,
     /// Changes with each redirect to a known leader.
     redirects: watch::Sender<ForwardedClient>,
-    /// Changes with each request that is relayed to the leader.
+    /// Changes with each relayed request that may cause a handover.
     relays: watch::Sender<ForwardedClient>,
+    /// The site and time of the first relayed request. The next one after `MAX_REDIRECT_GAP` replaces it.
+    first_site_relay: Mutex<Option<(Identity, Instant)>>,
 }
 
 impl Default for ClientTraffic {
@@ -96,6 +98,7 @@ impl Default for ClientTraffic {
             contacts: Mutex::new(Contacts::new(Instant::now())),
             redirects: watch::Sender::new(client),
             relays: watch::Sender::new(client),
+            first_site_relay: Mutex::new(None),
         }
     }
 }
@@ -112,8 +115,23 @@ impl ClientTraffic {
         }
     }
 
-    pub fn record_relay(&self, kind: ClientKind, socket: &TcpStream) {
-        self.relays.send_replace(ForwardedClient::new(kind, socket));
+    /// A site asks for a relay after a single lost SYN, so its first relays cause no handover.
+    pub fn record_relay(&self, kind: ClientKind, identity: &Identity, socket: &TcpStream) {
+        if matches!(kind, ClientKind::Operator) || self.record_site_relay(identity) {
+            self.relays.send_replace(ForwardedClient::new(kind, socket));
+        }
+    }
+
+    /// Returns whether this relay follows a recent one of another site, or one that is at least `MIN_REDIRECT_GAP` old.
+    fn record_site_relay(&self, site: &Identity) -> bool {
+        let mut first_relay = self.first_site_relay.lock();
+        match first_relay.as_ref().map(|(first_site, relayed_at)| (first_site != site, relayed_at.elapsed())) {
+            Some((is_other_site, age)) if age < MAX_REDIRECT_GAP => is_other_site || age >= MIN_REDIRECT_GAP,
+            _ => {
+                *first_relay = Some((site.clone(), Instant::now()));
+                false
+            }
+        }
     }
 
     pub fn record_redirect(&self, kind: ClientKind, socket: &TcpStream) {

@@ -318,10 +318,10 @@ impl Service {
         };
         if let Some(kind) = kind
             && (matches!(response, Response::NotLeader(Some(_))) || matches!(request, Request::Relay { .. }))
-            && identity.is_some_and(|identity| !self.is_revoked(identity))
+            && let Some(identity) = identity.filter(|identity| !self.is_revoked(identity))
         {
             match request {
-                Request::Relay { .. } => self.raft_node.read().client_traffic.record_relay(kind, socket),
+                Request::Relay { .. } => self.raft_node.read().client_traffic.record_relay(kind, identity, socket),
                 _ => self.raft_node.read().client_traffic.record_redirect(kind, socket),
             }
         }
