@@ -12,8 +12,12 @@ Also, `plan_load_shedding` had no median if the other owners had finished in und
 **Fix.** Reports have `paused_ms`, and the rate includes it. One pause counts for at most 2 s, one sample, so the peak rate of an aggregator that has hung once stays high.
 An owner that has finished without a measurement contributes its mean rate to the median.
 
-**What remains.** The fix is partial. In an independent review, by a model, the process test missed its limit of 50 s in 11 of 27 runs on a loaded machine, and most passes were near it.
-Both slices had left the paused aggregator after 9 s. It may remain the replica of other slices, but that cause is unconfirmed.
+**Regression.** In an independent review, by a model, the process test missed its limit of 50 s in 11 of 27 runs on a loaded machine, and most passes were near it.
+Both slices had left the paused aggregator after 9 s. The review traced it to the fix of [N139](bug-N139-low-max-egress-stops-copies.md): a copy read only 20 ms
+of `max_ingress` at a time, so little arrived between two pauses. It now reads 250 ms. The test then passed 12 of 12 runs on a loaded machine, in 24 to 29 s with its setup.
+Without that change, 1 of 3 runs beside them failed.
+
+**What remains.** Nothing keeps copies away from such an aggregator, so it still delays the round. Twelve runs do not show that the limit always holds.
 
 **Tests.** `move_slices_from_a_mostly_paused_aggregator_although_the_others_finished_at_once`. The process test is an expected failure again, with its limits and workload unchanged:
 tests/known_issues/test_pauses.py.

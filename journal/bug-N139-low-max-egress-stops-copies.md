@@ -10,7 +10,7 @@
 so that none reserves seconds ahead of a copy.
 
 A low `max_ingress` had the same mistake: the receiver acknowledged only each 128 KiB, so the source closed the connection after 5 s, and the reset
-failed the copy: at 100 kB/s, a repair of 4.4 MB had not ended after 90 s. The receiver now reads in parts of 20 ms and acknowledges every second, and the source's timeout applies to each acknowledgement.
+failed the copy: at 100 kB/s, a repair of 4.4 MB had not ended after 90 s. The receiver now reads in parts of 250 ms (20 ms [starved a paused aggregator](bug-N111-paused-aggregator-keeps-slices.md)) and acknowledges every second, and the source's timeout applies to each acknowledgement.
 
 **Test.** tests/test_stalled_copies.py, `test_low_rate_limit_fails_no_repair`.
 

@@ -89,7 +89,7 @@ impl SumSink for Arc<Node> {
     }
 
     fn get_max_read_bytes(&self) -> usize {
-        self.uploads.get_max_read_bytes()
+        self.uploads.get_max_copy_read_bytes()
     }
 
     fn is_sum_missing(&self, sum: &HeldSum) -> bool {

@@ -118,6 +118,12 @@ impl Uploads {
         self.ingress.get_rate().map_or(usize::MAX, |rate| (rate as usize / 50).max(PAGE_BYTES))
     }
 
+    /// A copy reads 250 ms of a limited ingress at a time. With less, an aggregator that runs only between pauses
+    /// receives almost nothing. With more, the 15 possible streams delay an acknowledgement beyond the source's timeout.
+    pub fn get_max_copy_read_bytes(&self) -> usize {
+        self.ingress.get_rate().map_or(usize::MAX, |rate| (rate as usize / 4).max(PAGE_BYTES))
+    }
+
     /// Counts the payload that compression kept off the wire.
     pub fn record_saved_bytes(&self, byte_count: usize) {
         self.ingress_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
