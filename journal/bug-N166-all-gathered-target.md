@@ -11,3 +11,6 @@
 **Test.** `test_fsdp2_module_uses_the_round_in_its_captured_state_dict` in python/tests/test_ranks.py.
 
 **Cost.** The program must use `state_dict()`, or call `reshard()` first.
+
+**A variant**, which an independent test, by a model, found: with an integer `reshard_after_forward`, the module lists copies that are sharded over fewer ranks.
+Those are refused too (`test_fetch_into_refuses_the_post_forward_shards_of_fsdp2`).

@@ -11,3 +11,6 @@
 **Test.** `test_quantized_site_restarts_until_the_frozen_values_change` in python/tests/test_site_loop_start.py.
 
 **Cost.** A change of the model after one of the aggregator count divides equal values into other slices, and still counts as new values.
+
+**A regression of the first fix**, which an independent test, by a model, found: a loop kept its own values of a tensor that a publish had newly tied to an unchanged frozen one.
+The digest now covers those ties (`test_skip_frozen_loop_loads_a_tensor_that_is_newly_tied_to_a_frozen_one`).

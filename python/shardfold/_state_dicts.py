@@ -53,7 +53,9 @@ def reshard_fsdp2_modules(target: Any) -> None:
             parameters = [parameter for group in groups for parameter in group.fsdp_params]
             shards = {identify_storage(parameter.sharded_param) for parameter in parameters}
             copies = {
-                identify_storage(getattr(parameter, "_unsharded_param", None)) for parameter in parameters
+                identify_storage(getattr(parameter, name, None))
+                for parameter in parameters
+                for name in ("_unsharded_param", "_sharded_post_forward_param")
             }
             if names := sorted(
                 name_by_storage[storage] for storage in name_by_storage.keys() & copies - shards

@@ -183,6 +183,22 @@ def test_fsdp2_module_uses_the_round_in_its_captured_state_dict(start_ranks, has
         torch.testing.assert_close(output, network(torch.arange(37)))
 
 
+def fetch_into_post_forward_shards(client):
+    network = torch.nn.Sequential(torch.nn.Linear(8, 8))
+    fully_shard(network[0], reshard_after_forward=2)
+    with torch.no_grad():
+        fully_shard(network)(torch.ones(8))
+    with pytest.raises(shardfold.InvalidInputError, match="all-gathered copy"):
+        client.fetch_into(dict(network.named_parameters()))
+
+
+def test_fetch_into_refuses_the_post_forward_shards_of_fsdp2(start_ranks):
+    state = torch.nn.Sequential(torch.nn.Linear(8, 8)).state_dict()
+    with shardfold.LocalCluster(state, [1], coordinators=1) as cluster:
+        cluster.connect_operator().publish(state)
+        wait_for_results(start_ranks(4, fetch_into_post_forward_shards, cluster.connect_site(1)))
+
+
 def run_fsdp_site_loop(client, state_directory, is_interrupted):
     """Returns the bases. Each iteration runs the group's collectives while the transfers go on."""
     network, bases = build_network(9), []

@@ -7,6 +7,7 @@ import threading
 import numpy as np
 import pytest
 import torch
+from safetensors.numpy import save_file
 from support import DEVICES, SUM_OF_DELTAS, TIMEOUT_SECONDS, assert_same_tensors, wait_until
 
 import shardfold
@@ -178,6 +179,26 @@ def test_restarted_skip_frozen_loop_loads_replaced_frozen_tensors(operator, clie
     assert [start_loop(), start_loop()] == [2, 2]
     (tmp_path / "rank-0-of-1/frozen-digest").unlink()
     assert start_loop() == 7
+
+
+def test_skip_frozen_loop_loads_a_tensor_that_is_newly_tied_to_a_frozen_one(operator, client, tmp_path):
+    def start_loop():
+        model = {name: np.full((4, 4), 1, np.float32) for name in ("body", "weight")}
+        model["head"] = np.zeros((4, 4), np.float32)
+        with shardfold.SiteLoop(client, model, skip_frozen=True, state_directory=tmp_path) as loop:
+            round = open_round(operator, base)
+            next(iter(loop))
+            loop.submit()
+        operator.wait_for_round(round)
+        return model["head"][0, 0]
+
+    body = np.ones((4, 4), np.float32)
+    base = publish_model(operator, {"body": body, "head": 5 * body, "weight": 3 * body}, freeze="body")
+    assert start_loop() == 5
+    path = tmp_path / "tied.safetensors"
+    save_file({"body": body, "weight": 3 * body}, path, {"head": "body"})
+    base = publish_model(operator, path, freeze="body")
+    assert start_loop() == 1
 
 
 def test_quantized_site_restarts_until_the_frozen_values_change(operator, client, tmp_path):

@@ -131,6 +131,9 @@ class Downloader:
 
     def _may_skip_frozen(self, shards: Shards, description: ModelDescription, frozen_digest: str) -> bool:
         """The site has loaded itself only the frozen tensors with which the loop started."""
+        frozen_names = {spec["name"] for spec in description["frozen"]}
+        ties = sorted(tie for tie in description["tied"].items() if tie[1] in frozen_names)
+        frozen_digest += json.dumps(ties) if ties else ""
         if self.first_digest is None:
             self.first_digest = frozen_digest
         self.has_model_changed |= frozen_digest != self.first_digest
