@@ -11,3 +11,6 @@
 **Test.** `test_skip_frozen_deletes_no_renamed_frozen_tensor` in tests/test_checkpoint_directories.py.
 
 **Cost.** Such a checkpoint of an earlier layout is refused too.
+
+**A regression of the first fix**, which an independent test, by a model, found: a second fetch to a flat vector beside a `config.json` was refused
+(`test_skip_frozen_replaces_a_flat_vector_beside_a_configuration`).

@@ -182,6 +182,13 @@ def test_skip_frozen_hides_no_frozen_tensor_of_a_downloaded_model(start_cluster,
         cluster.run_command("fetch", tmp_path / "part", "--skip-frozen").expect_success()
 
 
+def test_skip_frozen_replaces_a_flat_vector_beside_a_configuration(start_cluster, tmp_path):
+    cluster = publish_model(start_cluster, tmp_path, MODEL, freeze="embed")
+    (tmp_path / "config.json").touch()
+    for _ in range(2):
+        cluster.run_command("fetch", tmp_path / "result.npy", "--skip-frozen").expect_success()
+
+
 def test_skip_frozen_deletes_no_renamed_frozen_tensor(start_cluster, tmp_path):
     cluster, directory = publish_model(start_cluster, tmp_path, MODEL, freeze="embed"), tmp_path / "site"
     save_in_order(

@@ -63,8 +63,11 @@ pub(crate) fn check_skipped_tensors(path: &Path, layout: &Layout, skipped: &Layo
     // The name of an updated tensor can end with that of a frozen one.
     let updated_names: std::collections::HashSet<_> = layout.tensors.iter().map(|tensor| &tensor.name).collect();
     replaced_names.retain(|name| !updated_names.contains(name));
-    let may_be_renamed =
-        if path.is_dir() { !directory.is_fetched() } else { path.with_file_name("config.json").exists() };
+    let may_be_renamed = if path.is_dir() {
+        !directory.is_fetched()
+    } else {
+        !is_flat_file(path) && path.with_file_name("config.json").exists()
+    };
     let effect = match (checkpoint::find_common_name(&replaced_names, skipped), hidden_name) {
         (Some(name), _) => format!("delete its frozen tensors, such as {name:?}"),
         (None, Some(name)) => format!("hide the frozen tensors in {name}"),
