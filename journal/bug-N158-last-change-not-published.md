@@ -11,3 +11,6 @@
 **Test.** `test_last_change_of_a_result_is_published_without_an_evaluation` in python/tests/test_flower_strategy.py.
 
 **Cost.** One more request in each round. A change under an optimizer with momentum now raises in the last round too.
+
+**A regression of the first fix**, which an independent test, by a model, found: a wrapper that adds arrays of its own to the result failed with `LayoutMismatchError`.
+Only a result with the round's names is published early (`test_arrays_that_a_wrapper_keeps_to_itself_are_not_published`).

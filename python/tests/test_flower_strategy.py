@@ -325,6 +325,21 @@ def test_last_change_of_a_result_is_published_without_an_evaluation(cluster):
     assert grid.run_strategy({}, 1) == {"student": 4}
 
 
+def test_arrays_that_a_wrapper_keeps_to_itself_are_not_published(cluster):
+    class StudentOnly(ShardfoldFedAvg):
+        def configure_train(self, server_round, arrays, config, grid):
+            return super().configure_train(
+                server_round, ArrayRecord({"student": arrays["student"]}), config, grid
+            )
+
+        def aggregate_train(self, server_round, replies):
+            arrays, metrics = super().aggregate_train(server_round, replies)
+            return ArrayRecord({**build_record({"private": np.full(3, 5, np.float32)}), **arrays}), metrics
+
+    grid = LocalGrid(cluster, lambda arrays: {"student": arrays["student"] + 1})
+    assert grid.run_strategy(build_ones("student"), 2, StudentOnly) == {"private": 5, "student": 3}
+
+
 def test_changed_result_does_not_reset_the_optimizer_state(cluster):
     class ResettingAdam(ShardfoldFedAdam):
         def aggregate_train(self, server_round, replies):

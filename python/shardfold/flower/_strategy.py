@@ -385,7 +385,8 @@ class ShardfoldFedAvg(FedAvg):
         """Tells the sampled nodes which round to fetch."""
         self._finish_round(arrays)
         # A wrapper may have changed the last round's result, which no later call publishes.
-        if self._base is not None:
+        # One that adds arrays keeps those to itself.
+        if self._base is not None and list(arrays) == list(self._base_data):
             self._publish_if_changed(arrays)
         messages = list(super().configure_evaluate(server_round, ArrayRecord(), config, grid))
         if messages:
