@@ -8,7 +8,7 @@ Without a slow disk, an expired round was listed as kept, could be pinned, and h
 expiry takes several further requests to the leader. A restore in between returned to a state that kept the deleted round.
 
 **Fix.** An aggregator deletes a result only once its own stored head has ended the round and does not keep it. A recovery that hears from
-that aggregator then knows of the deletion and of the commit that caused it. The leader counts the space as free at once, and a fold that needs it waits.
+that aggregator then knows of the deletion and of the commit that caused it. The leader counts the space as free at once, and a write that needs it is refused at `disk_limit` and repeated, as for a cache's space.
 
 A full disk can store no head before it deletes something. So if the disk refuses a head, the deletions go ahead unless they include the latest
 confirmed round. If the coordinators are lost in that moment, and no other aggregator has the head yet, an older round that was expired or
@@ -16,7 +16,8 @@ deleted can still be listed without that copy.
 
 **Two regressions of the first fix**, which an independent test, by a model, found. It deleted nothing before the latest commit was confirmed, so disks that all filled up
 during a round stayed full, even after `round delete`. And it reported the waiting result as used space, so `round open` gave a false `disk_full` beside one slow disk.
-Each has a test that fails with that version.
+Each has a test that fails with that version. A second version paused the fold instead, and one hung write of the metadata then stalled every round, which
+another such test found. The existing handling of a full disk has a timeout, and moves the slices. Only that test's script shows this case: a port of it also passed with the pause.
 
 **Rejected.** Holding the expiry back at the leader until it is confirmed: a new leader does not know the last confirmed set of kept rounds.
 

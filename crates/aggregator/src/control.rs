@@ -101,7 +101,6 @@ async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
                 let pending_bytes = state.index.count_hot_bytes(|name| state.retention.is_awaiting_head(name));
                 let disk_bytes = disk_bytes.saturating_sub(pending_bytes);
                 round.fold.handle_disk_space(if round.disk_filled_at.is_some() { 0 } else { disk_bytes });
-                round.fold.is_paused = pending_bytes > 0 && round.fold.count_required_disk_bytes() > disk_bytes;
             }
             AggregatorReport {
                 holder: holder.clone(),

@@ -66,8 +66,6 @@ pub struct RoundFold<B> {
     lane_count: u64,
     /// The disk space for this round's sums and spool.
     disk_bytes: u64,
-    /// No row starts while this is set.
-    pub is_paused: bool,
     starved_tick_count: u32,
 }
 
@@ -117,7 +115,6 @@ impl<B: Clone> RoundFold<B> {
             members: Members::new(),
             lane_count: 0,
             disk_bytes: u64::MAX,
-            is_paused: false,
             starved_tick_count: 0,
         }
     }
@@ -215,7 +212,7 @@ impl<B: Clone> RoundFold<B> {
         loop {
             self.update_schedule();
             let Self { context, sums, intake, admission, .. } = self;
-            if self.is_paused || context.now < sums.resume_at {
+            if context.now < sums.resume_at {
                 break;
             }
             sums.resume_blocked_rows(context);
