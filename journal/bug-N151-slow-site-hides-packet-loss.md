@@ -1,6 +1,6 @@
 # N151: a slow site hid an aggregator's loss of large packets
 
-**Found by** a model, from the lead of an independent test.
+**Found by** a model, from a suspicion in an independent test.
 
 **Symptom.** One aggregator lost all packets above 4,000 bytes, on a network with jumbo frames, while one of four sites had `--max-rate 150kB/s`. Another site got
 `dropped_unreachable`. With two such sites, the exclusion was delayed until the slow site had finished.

@@ -12,5 +12,5 @@
 
 **Cost.** One more request in each round. A change under an optimizer with momentum now raises in the last round too.
 
-**A regression of the first fix**, which an independent test, by a model, found: a wrapper that adds arrays of its own to the result failed with `LayoutMismatchError`.
-Only a result with the round's names is published early (`test_arrays_that_a_wrapper_keeps_to_itself_are_not_published`).
+**A regression of the first fix**, which an independent test, by a model, found: a wrapper that adds arrays of its own to the result, or casts it, failed with `LayoutMismatchError`.
+Only a result with the round's names and sizes is published early (`test_arrays_that_a_wrapper_keeps_to_itself_are_not_published`, `test_result_that_a_wrapper_casts_is_not_published`).

@@ -340,6 +340,22 @@ def test_arrays_that_a_wrapper_keeps_to_itself_are_not_published(cluster):
     assert grid.run_strategy(build_ones("student"), 2, StudentOnly) == {"private": 5, "student": 3}
 
 
+def test_result_that_a_wrapper_casts_is_not_published(cluster):
+    def cast_record(record, dtype):
+        return build_record({name: array.numpy().astype(dtype) for name, array in record.items()})
+
+    class CastingFedAvg(ShardfoldFedAvg):
+        def configure_train(self, server_round, arrays, config, grid):
+            return super().configure_train(server_round, cast_record(arrays, np.float32), config, grid)
+
+        def aggregate_train(self, server_round, replies):
+            arrays, metrics = super().aggregate_train(server_round, replies)
+            return cast_record(arrays, np.float64), metrics
+
+    grid = LocalGrid(cluster, lambda arrays: {"student": arrays["student"] + 1})
+    assert grid.run_strategy(build_ones("student"), 2, CastingFedAvg) == {"student": 3}
+
+
 def test_changed_result_does_not_reset_the_optimizer_state(cluster):
     class ResettingAdam(ShardfoldFedAdam):
         def aggregate_train(self, server_round, replies):

@@ -385,8 +385,9 @@ class ShardfoldFedAvg(FedAvg):
         """Tells the sampled nodes which round to fetch."""
         self._finish_round(arrays)
         # A wrapper may have changed the last round's result, which no later call publishes.
-        # One that adds arrays keeps those to itself.
-        if self._base is not None and list(arrays) == list(self._base_data):
+        # One that adds or casts arrays undoes that before the next round.
+        sizes = {name: len(array.data) for name, array in arrays.items()}
+        if self._base is not None and sizes == {name: len(data) for name, data in self._base_data.items()}:
             self._publish_if_changed(arrays)
         messages = list(super().configure_evaluate(server_round, ArrayRecord(), config, grid))
         if messages:
