@@ -24,3 +24,6 @@ another such test found. The existing handling of a full disk has a timeout, and
 **Test.** `tests/test_unconfirmed_deletions.py`, whose first test fails without the fix, and the test in `crates/core/src/collect.rs`.
 
 **Cost.** Space is freed one stored head later. Under `--keep-rounds 1`, if every disk is full at a commit, the round before it stays, and the commit is unconfirmed until the operator frees some space.
+
+On disks that hold only 2.6 rounds under `--keep-rounds 1`, an independent test, by a model, measured two more costs. With one aggregator's fsync of `metadata/` delayed by 1.5 s, rounds took 7 s
+instead of 1. With that fsync hung, and no room for its slices elsewhere, rounds aborted for lack of space while `status` was `healthy`. Both committed every round before this fix.
