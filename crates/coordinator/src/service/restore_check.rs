@@ -233,7 +233,7 @@ impl RestoreCheck {
             return Ok(Response::Pending);
         }
         let start_task = || {
-            let outdated = collect_hellos().into_iter().find(|(_, hello)| hello.feature_version < FeatureVersion::V5);
+            let outdated = collect_hellos().into_iter().find(|(_, hello)| hello.feature_version < FeatureVersion::V6);
             let (reports, continuity) = (self.reports.borrow().clone(), *self.continuity.lock());
             let findings = Findings {
                 reports,

@@ -33,18 +33,20 @@ impl FeatureVersion {
     pub const BASELINE: Self = Self(3);
     /// Release 0.4.0.
     pub const V4: Self = Self(4);
-    /// Release 0.5.0. A new cluster starts with it.
+    /// Release 0.5.0.
     pub const V5: Self = Self(5);
+    /// Release 0.6.0. A new cluster starts with it.
+    pub const V6: Self = Self(6);
 
     pub fn get_supported() -> Self {
-        fail::fail_point!("next-release", |_| Self(6));
-        Self::V5
+        fail::fail_point!("next-release", |_| Self(7));
+        Self::V6
     }
 }
 
 impl Command {
     fn get_feature_version(&self) -> FeatureVersion {
-        fail::fail_point!("next-release", matches!(self, Self::SetMaxWeight { .. }), |_| FeatureVersion(6));
+        fail::fail_point!("next-release", matches!(self, Self::SetMaxWeight { .. }), |_| FeatureVersion(7));
         match self {
             Self::ChangeRound { change: RoundChange::MarkStateMissing, .. } => FeatureVersion::V4,
             Self::ConfirmRemoval { .. } => FeatureVersion::V5,
