@@ -324,6 +324,29 @@ def test_state_dict_of_copies_is_loaded_or_refused(operator, client):
         assert_same_tensors(model.state_dict(), expected)
 
 
+@pytest.mark.parametrize("is_module", [True, False])
+def test_state_dict_that_begins_to_return_copies_is_loaded_or_refused(operator, client, is_module):
+    def make_contiguous(_module, state, *_arguments):
+        state.update({name: tensor.contiguous() for name, tensor in state.items()})
+
+    first, second, model = (torch.nn.Conv2d(2, 2, 3) for _ in range(3))
+    model.register_state_dict_post_hook(make_contiguous)
+    round = open_round(operator, publish_model(operator, first.state_dict(), freeze="bias"))
+    with shardfold.SiteLoop(client, model if is_module else model.state_dict) as loop:
+        next(iter(loop))
+        model.to(memory_format=torch.channels_last)
+        loop.submit()
+        operator.wait_for_round(round)
+        expected = {**first.state_dict(), "weight": second.weight.detach()}
+        open_round(operator, operator.publish(expected)["round"])
+        if is_module:
+            next(iter(loop))
+            assert_same_tensors(model.state_dict(), expected)
+        else:
+            with pytest.raises(shardfold.InvalidInputError, match="new copy"):
+                next(iter(loop))
+
+
 def test_loop_trains_from_the_latest_kept_round(operator, client):
     publish_model(operator, np.ones(8, np.float32))
     operator.delete_round(operator.publish(np.zeros(8, np.float32))["round"])

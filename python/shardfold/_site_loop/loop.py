@@ -2,7 +2,7 @@
 
 import secrets
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from contextlib import ExitStack, suppress
 from itertools import chain
@@ -220,15 +220,22 @@ class SiteLoop:
             worker.exchange.share_credentials()  # It uses the group, which other threads must not.
             return worker.exchange.gather_results("the start of a loop", lambda: secrets.token_hex(8))[0]
 
-    def _detect_temporary_tensors(self, base: Base) -> bool:
-        """Returns whether the model must be loaded with `load_state_dict`."""
-        name = self._match_model(base).find_temporary_name(self._match_model(base), base.tensors)
-        if name is not None and not hasattr(self.model, "load_state_dict"):
-            raise build_argument_error(
-                f"model returns a new copy of {name!r} each time, so the loop cannot load it; return the "
-                "tensors themselves, or pass an object with state_dict and load_state_dict"
-            )
-        return name is not None
+    def _detect_temporary_tensors(self, base: Base, stored_names: Iterable[str]) -> bool:
+        """Returns whether the model of any rank must be loaded with `load_state_dict`."""
+
+        def compare_listings() -> bool:
+            name = self._match_model(base).find_temporary_name(self._match_model(base), stored_names)
+            if name is not None and not hasattr(self.model, "load_state_dict"):
+                raise build_argument_error(
+                    f"model returns a new copy of {name!r} each time, so the loop cannot load it; return the "
+                    "tensors themselves, or pass an object with state_dict and load_state_dict"
+                )
+            return name is not None
+
+        has_copies = any(self._worker.run_on_all_ranks("the model check", compare_listings))
+        if has_copies and not all(self._worker.run_on_all_ranks("the tensor count", base.tensors.__len__)):
+            raise build_argument_error("a rank has an empty state dict to load; set rank0_only=False")
+        return has_copies
 
     def _select_shards(self) -> Shards:
         return select_shards(list_model_tensors(self.model))
@@ -410,14 +417,7 @@ class SiteLoop:
             if self._skip_frozen:
                 self._worker.run_on_all_ranks("the save of the frozen digest", self._save_frozen_digest)
         if self._base is None or self._base.description["origin"] != base.description["origin"]:
-            flags = self._worker.run_on_all_ranks(
-                "the model check", lambda: self._detect_temporary_tensors(base)
-            )
-            self._has_temporary_tensors = any(flags)
-            if any(flags) and not all(
-                self._worker.run_on_all_ranks("the tensor count", base.tensors.__len__)
-            ):
-                raise build_argument_error("a rank has an empty state dict to load; set rank0_only=False")
+            self._has_temporary_tensors = self._detect_temporary_tensors(base, base.tensors)
             names = base.tensors.keys() & {spec["name"] for spec in base.local_description["frozen"]}
             frozen = {name: base.tensors.pop(name) for name in names}
             base = base._replace(tensors=Shards(base.tensors, base.tensors.parts))
@@ -468,9 +468,9 @@ class SiteLoop:
             ],
         )
         parents = [update for update, *flags in zip(updates, *flags_by_rank, strict=True) if all(flags)]
+        values, deltas = {**self._frozen.buffers, **base.tensors}, self._list_deltas(parents)
 
         def load_and_detect_changes() -> bool:
-            values, deltas = {**self._frozen.buffers, **base.tensors}, self._list_deltas(parents)
             model = self._load_values(base, values, deltas)
             model.check_shared_memory(values, deltas)
             if self._has_temporary_tensors and (
@@ -483,6 +483,9 @@ class SiteLoop:
             return self._frozen.detect_changes(model)
 
         try:
+            # A hook such as `tensor.cpu()` begins to return copies once an iteration has moved the model.
+            if not self._has_temporary_tensors:
+                self._has_temporary_tensors = self._detect_temporary_tensors(base, values)
             if not any(self._worker.run_on_all_ranks("the load of the model", load_and_detect_changes)):
                 self._iteration = kind, parents
                 return base
