@@ -111,6 +111,21 @@ def test_retention_waits_before_the_first_request_to_the_store(publish_model):
             assert [archive["next_round"] for archive in cluster.get_status()["archives"]] == [1]
 
 
+def test_retention_waits_for_an_extension_before_the_first_request_to_the_store(publish_model):
+    cluster, url = publish_model({"weight": VECTOR}, keep_rounds=1), f"s3://{BUCKET}/extended"
+    with socket.create_server(("127.0.0.1", 0)) as silent_store:
+        silent_store.settimeout(DEFAULT_TIMEOUT_SECONDS)
+        cluster.environment["AWS_ENDPOINT_URL_S3"] = f"http://127.0.0.1:{silent_store.getsockname()[1]}"
+        follower = cluster.start_command("archive", url, "--follow", round=2)
+        with silent_store.accept()[0]:
+            follower.kill()
+        assert [archive["next_round"] for archive in cluster.get_status()["archives"]] == [None]
+        cluster.start_command("archive", url, "--follow", round=1)
+        with silent_store.accept()[0]:
+            cluster.run_command("model", "rollback", 1).expect_success()
+            assert [archive["next_round"] for archive in cluster.get_status()["archives"]] == [1]
+
+
 def test_refused_follower_leaves_a_started_archive_unchanged(publish_model, proxy):
     cluster, url = publish_model({"weight": VECTOR}), f"s3://{BUCKET}/refused"
     cluster.environment["AWS_ENDPOINT_URL_S3"], proxy.is_down = proxy.endpoint, True

@@ -60,12 +60,13 @@ pub async fn archive_rounds(arguments: ArchiveArguments, context: &Context) -> C
     }
     // Only an operator gets the status, so another profile fails before it begins an upload.
     client.get_directory().await?;
-    let started = client.get_status().await?.archives;
+    let status = client.get_status().await?;
+    let started = status.archives;
     let archiver = Archiver { context, client, destination, should_overwrite: overwrite };
     if stop {
         archiver.stop_archive(started.into_iter().map(|archive| archive.destination).collect()).await?;
     } else if follow {
-        archiver.start_archive(round, &started).await?;
+        archiver.start_archive(round, &started, status.latest_committed_round).await?;
         archiver.follow_rounds(round).await?;
     } else {
         archiver.archive_round(round.map_or(RoundSelector::Latest, RoundSelector::Exactly)).await?;
@@ -99,10 +100,18 @@ impl Archiver<'_> {
     }
 
     /// Retention must not wait for a mistyped bucket. It must wait during the bucket's check, and for a store that is down.
-    async fn start_archive(&self, first_round: Option<RoundId>, started: &[ArchiveStatus]) -> Result<()> {
+    async fn start_archive(
+        &self,
+        first_round: Option<RoundId>,
+        started: &[ArchiveStatus],
+        latest_round: Option<RoundId>,
+    ) -> Result<()> {
         let (destination, start) = (self.destination.get_destination(), ArchiveChange::Start { first_round });
         let existing = started.iter().find(|archive| archive.destination == destination);
-        let is_skipping = existing.is_some_and(|archive| archive.next_round < first_round);
+        // An archive without lag needs the rounds after `latest_round`.
+        let upcoming_round = RoundId(latest_round.map_or(1, |round| round.0 + 1));
+        let is_skipping =
+            existing.is_some_and(|archive| Some(archive.next_round.unwrap_or(upcoming_round)) < first_round);
         if !is_skipping {
             self.client.change_archive(&destination, start).await?;
         }
