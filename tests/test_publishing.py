@@ -4,6 +4,7 @@ import signal
 
 import numpy as np
 import pytest
+from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE
@@ -43,6 +44,24 @@ def test_float32_result_is_published_bit_for_bit(start_cluster, paths, slices):
     check_round(cluster, cluster.run_round(paths, base=restored, **SGD), expected.result)
     publish_and_verify(cluster, paths[2])
     assert cluster.show_round(published)["kind"] == "publish"
+
+
+def publish_other_metadata(start_cluster, tmp_path, **options):
+    """Returns the command's result, and the metadata of its round."""
+    paths = {alpha: tmp_path / f"alpha-{alpha}.safetensors" for alpha in ("4", "32")}
+    for alpha, path in paths.items():
+        save_file(generate_model(1), path, {"format": "pt", "alpha": alpha})
+    cluster = start_cluster(paths["4"], [1], coordinators=1)
+    result = cluster.run_command("model", "publish", paths["32"], **options).expect_success()
+    with safe_open(cluster.fetch_round(result["round"], ".safetensors"), "np") as file:
+        return result, file.metadata()
+
+
+@pytest.mark.parametrize("new_layout", [False, True])
+def test_metadata_is_published_or_named_in_a_warning(start_cluster, tmp_path, new_layout):
+    result, metadata = publish_other_metadata(start_cluster, tmp_path, new_layout=new_layout or None)
+    assert metadata["alpha"] == ("32" if new_layout else "4")
+    assert ('["alpha"], pass --new-layout' in (result.get("warning") or "")) != new_layout
 
 
 @pytest.mark.parametrize("output_dtype", [None, "f32"])

@@ -16,6 +16,7 @@ class Receipt(TypedDict):
     update_bytes: int
     bytes_sent: int
     has_optimizer_state: bool
+    warning: str | None
     wire_bytes: int
 
 

@@ -82,6 +82,8 @@ pub struct Receipt {
     pub bytes_sent: u64,
     /// A publish has also committed the optimizer state of an archive.
     pub has_optimizer_state: bool,
+    /// Names the entries of a published file's metadata that the round does not have.
+    pub warning: Option<String>,
 }
 
 impl Client {

@@ -24,6 +24,7 @@ use crate::source::{RangeSource, Update};
 
 /// The metadata of the frozen layout, which no output repeats, has this value for each name that `--copy` has matched.
 const COPIED_MARKER: &str = "copied";
+const MAX_REPORTED_KEY_COUNT: usize = 8;
 const NODE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How a publish changes the model. The default changes nothing.
@@ -51,6 +52,7 @@ struct Publication {
     kind: RoundKind,
     /// The model that the round introduces.
     new_model: Option<Model>,
+    warning: Option<String>,
 }
 
 impl Client {
@@ -67,8 +69,8 @@ impl Client {
         }
         let state = if change.should_skip_optimizer_state { None } else { open_state(&update).await? };
         let (name, current) = self.get_named_model().await?;
-        let Publication { source, kind, new_model } = match update {
-            Update::Source(source) => Publication { source, kind: RoundKind::Publish, new_model: None },
+        let Publication { source, kind, new_model, warning } = match update {
+            Update::Source(source) => Publication { source, kind: RoundKind::Publish, new_model: None, warning: None },
             update => self.bind_publication(open_tensors(update).await?, change, &current).await?,
         };
         let (geometry, layout_id) = match &new_model {
@@ -97,7 +99,7 @@ impl Client {
             }
             self.submit_prepared(round, &prepared, options).await
         };
-        let result = submitting.await;
+        let result = submitting.await.map(|receipt| Receipt { warning, ..receipt });
         if result.as_ref().is_err_and(|error| !error.code.is_retryable())
             && let Err(error) = self.change_round(round, RoundChange::Abort).await
         {
@@ -174,10 +176,11 @@ impl Client {
             }
             _ => error,
         })?;
+        let warning = describe_ignored_metadata(&given, &model.layout);
         let is_changed = change.slice_count.is_some()
             || model != *current
             || has_frozen && !self.has_stored_frozen_tensors(&model, kind, source.clone()).await?;
-        Ok(Publication { source, kind, new_model: is_changed.then_some(model) })
+        Ok(Publication { source, kind, new_model: is_changed.then_some(model), warning })
     }
 
     /// Returns whether the cluster holds the frozen tensors of `model` with the values that `source` has.
@@ -228,6 +231,15 @@ impl Client {
             tokio::time::sleep(NODE_POLL_INTERVAL).await;
         }
     }
+}
+
+/// Metadata is part of the model, and a change of the model ends rollbacks to earlier rounds, so it needs a new layout.
+fn describe_ignored_metadata(given: &Layout, model: &Layout) -> Option<String> {
+    let is_ignored = |key: &&String| model.metadata.get(*key) != given.metadata.get(*key);
+    let keys: Vec<_> = given.metadata.keys().filter(is_ignored).take(MAX_REPORTED_KEY_COUNT).collect();
+    (!keys.is_empty()).then(|| {
+        format!("the round keeps the model's metadata; to publish the file's values of {keys:?}, pass --new-layout")
+    })
 }
 
 /// Only a connected node has a version.

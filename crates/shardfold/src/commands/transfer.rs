@@ -220,10 +220,11 @@ fn print_receipt(receipt: &Receipt, wire_bytes: u64, subject: &str, context: &Co
     let value = json!({
         "round": round, "state": state, "weight": weight, "digest": digest,
         "update_bytes": update_bytes, "bytes_sent": bytes_sent, "wire_bytes": wire_bytes,
-        "has_optimizer_state": receipt.has_optimizer_state,
+        "has_optimizer_state": receipt.has_optimizer_state, "warning": receipt.warning,
     });
     let (size, sent) = (format_size(*update_bytes), format_size(wire_bytes));
     let text = format!("{subject} {state} in round {round}: {size}, {sent} sent.");
+    let text = receipt.warning.iter().fold(text, |text, warning| format!("{text}\nWarning: {warning}."));
     context.output.finish_command(&value, text, None)
 }
 
