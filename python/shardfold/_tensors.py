@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias, Union
 
 from shardfold import _native
+from shardfold._overlap import has_offset_in_range
 from shardfold.errors import InvalidInputError, LayoutMismatchError, build_argument_error
 from shardfold.views import ModelDescription, TensorSpec
 
@@ -29,6 +30,7 @@ Tensors: TypeAlias = Tensor | Mapping[str, Tensor]
 Update: TypeAlias = FilePath | Tensors
 
 PICKLE_SUFFIXES = (".pt", ".pth", ".bin", ".ckpt")
+MAX_MAPPED_READ_BYTES = 4 << 20
 
 # The keys are the names that NumPy (with ml_dtypes) and PyTorch share.
 SAFETENSORS_DTYPES = {
@@ -101,15 +103,22 @@ def identify_memory(tensor: Any) -> object:
     return tensor.device, address, tensor.dtype, tensor.shape, tensor.stride()
 
 
+def list_dimensions(tensor: Any) -> list[tuple[int, int]]:
+    """Returns the size and the stride in bytes of each dimension."""
+    if not is_instance(tensor, "torch", "Tensor"):
+        return list(zip(tensor.shape, tensor.strides, strict=True))
+    return list(zip(tensor.shape, (stride * tensor.itemsize for stride in tensor.stride()), strict=True))
+
+
 def locate_memory(tensor: Any) -> tuple[str, int, int]:
     """Returns an address space, and a range of it that covers the elements of the nonempty `tensor`."""
     if not is_instance(tensor, "torch", "Tensor"):
-        space, address, strides = "cpu", tensor.ctypes.data, tensor.strides
+        space, address = "cpu", tensor.ctypes.data
     elif address := tensor.data_ptr():
-        space, strides = str(tensor.device), [stride * tensor.itemsize for stride in tensor.stride()]
+        space = str(tensor.device)
     else:
         return f"storage {tensor.untyped_storage()._cdata}", 0, 1
-    extents = [(size - 1) * stride for size, stride in zip(tensor.shape, strides, strict=True)]
+    extents = [(size - 1) * stride for size, stride in list_dimensions(tensor)]
     start = address + sum(extent for extent in extents if extent < 0)
     return space, start, start + sum(map(abs, extents)) + tensor.itemsize
 
@@ -130,13 +139,14 @@ def find_shared_groups(tensors: Mapping[str, Any]) -> list[list[str]]:
 
 
 def has_common_element(first: Any, second: Any) -> bool:
-    """Returns whether two tensors of one shared group certainly overlap. Interleaved views need not."""
-    (_, start, end, outer), (_, inner_start, _, _) = sorted(
-        ((*locate_memory(tensor), tensor) for tensor in (first, second)), key=lambda span: span[1]
-    )
-    if start == 0:  # The device reports no addresses.
+    """Returns whether two tensors of one shared group overlap. Interleaved views need not."""
+    (_, first_start, _), (_, _, second_end) = map(locate_memory, (first, second))
+    if first_start == 0:  # The device reports no addresses.
         return identify_memory(first) == identify_memory(second)
-    return start == inner_start or (inner_start < end and end - start == outer.nbytes)
+    # Indexes count up from the lowest element of `first`, and down from the highest of `second`.
+    distance = second_end - 1 - first_start
+    dimensions = [pair for tensor in (first, second) for pair in list_dimensions(tensor)]
+    return has_offset_in_range(dimensions, distance - (first.itemsize + second.itemsize - 2), distance)
 
 
 def check_skipped_memory(tensors: Mapping[str, Any], model: ModelDescription) -> None:
@@ -432,6 +442,26 @@ def find_state_dicts(checkpoint: Mapping[Any, Any], max_depth: int = 3) -> Itera
                 yield from (f"[{key!r}]{subscript}" for subscript in find_state_dicts(value, max_depth - 1))
 
 
+def make_contiguous(tensor: "torch.Tensor", mapped_file: _native.MappedFile) -> "torch.Tensor":
+    """Like `tensor.contiguous()`, which raises SIGBUS if `mapped_file` has been truncated."""
+    import torch
+
+    if tensor.is_contiguous():
+        return tensor
+    result = torch.empty(tensor.shape, dtype=tensor.dtype, device="cpu")
+    blocks = [(tensor.detach(), result)]
+    while blocks:
+        source, target = blocks.pop()
+        _, start, end = locate_memory(source)
+        if end - start <= MAX_MAPPED_READ_BYTES:
+            values = torch.frombuffer(mapped_file.read_bytes(start, end - start), dtype=source.dtype)
+            target.copy_(values.as_strided(source.shape, source.stride()))
+        else:
+            axis = max(range(source.ndim), key=lambda axis: (source.shape[axis] > 1, source.stride(axis)))
+            blocks += reversed(list(zip(source.chunk(2, axis), target.chunk(2, axis), strict=True)))
+    return result
+
+
 def open_update(update: Update) -> Path | HostTensors:
     """Returns the path of a file that the Rust client reads itself, or views of tensors in memory."""
     if not isinstance(update, str | os.PathLike):
@@ -441,7 +471,8 @@ def open_update(update: Update) -> Path | HostTensors:
         return path
     tensors, mapped_file = load_pickle_checkpoint(path)
     views = HostTensors(tensors).views
-    copies = {view: tensors[name].contiguous() for name, view in views.items()}
+    name_by_view = {view: name for name, view in views.items()}
+    copies = {view: make_contiguous(tensors[name], mapped_file) for view, name in name_by_view.items()}
     return HostTensors({name: copies[view] for name, view in views.items()}, mapped_file=mapped_file)
 
 

@@ -9,9 +9,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use pyo3::prelude::*;
+use pyo3::types::PyByteArray;
 use shardfold_client::{MemoryTensor, RangeSink, RangeSource};
 use shardfold_core::error::{Error, ErrorCode, Result};
 
+use crate::errors::convert_error;
 use crate::strided::StridedMemory;
 use crate::undo_log::UndoLog;
 
@@ -55,9 +57,24 @@ impl MappedFile {
         let file = File::from(unsafe { BorrowedFd::borrow_raw(descriptor) }.try_clone_to_owned()?);
         Ok(Self { path, initial_status: file.metadata()?, file: Arc::new(file) })
     }
+
+    /// Copies a range of the mapping.
+    fn read_bytes<'py>(&self, py: Python<'py>, address: usize, byte_count: usize) -> PyResult<Bound<'py, PyByteArray>> {
+        let memory = StridedMemory::new(address, byte_count, &[], &[]);
+        PyByteArray::new_with(py, byte_count, |buffer| {
+            py.detach(|| self.read_range(&memory, 0, buffer)).map_err(convert_error)
+        })
+    }
 }
 
 impl MappedFile {
+    fn read_range(&self, memory: &StridedMemory, offset: usize, buffer: &mut [u8]) -> Result<()> {
+        memory.read_mapped_bytes(offset, buffer).map_err(|error| {
+            let message = format!("{} was truncated or is unreadable: {error}", self.path.display());
+            Error::new(ErrorCode::InvalidFile, message)
+        })
+    }
+
     fn check_unchanged(&self) -> Result<()> {
         let get_version = |status: &Metadata| (status.len(), status.modified().ok());
         if self.file.metadata().is_ok_and(|status| get_version(&status) == get_version(&self.initial_status)) {
@@ -186,13 +203,8 @@ impl LeasedMemory {
 impl RangeSource for LeasedMemory {
     fn read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let _guard = self.lock_lease()?;
-        if let Some(MappedFile { path, .. }) = self.mapped_file.as_ref() {
-            return self.memory.read_mapped_bytes(offset as usize, buffer).map_err(|error| {
-                Error::new(
-                    ErrorCode::InvalidFile,
-                    format!("{} was truncated or is unreadable: {error}", path.display()),
-                )
-            });
+        if let Some(file) = &self.mapped_file {
+            return file.read_range(&self.memory, offset as usize, buffer);
         }
         // SAFETY: A valid lease borrows the `TensorSet`, whose owner keeps the memory allocated.
         unsafe { self.memory.read_bytes(offset as usize, buffer) };

@@ -233,6 +233,21 @@ def test_skip_frozen_refuses_a_frozen_tensor_in_the_memory_of_an_updated_one(ope
     assert columns.tolist() == [[0, 2]] * 4
 
 
+def test_skip_frozen_refuses_strided_views_that_overlap_in_part(operator, client):
+    published = {"body": torch.ones(4, 4), "head": torch.zeros(4, 4)}
+    base, columns = publish_model(operator, published, freeze="body"), torch.ones(4, 6)
+    target = {"body": columns[:, :4], "head": columns[:, 2:]}
+    with pytest.raises(shardfold.LayoutMismatchError, match="only the first is frozen"):
+        client.fetch_into(target, skip_frozen=True)
+    open_round(operator, base)
+    with (
+        pytest.raises(shardfold.LayoutMismatchError, match="only the first is frozen"),
+        shardfold.SiteLoop(client, target, skip_frozen=True) as loop,
+    ):
+        next(iter(loop))
+    assert columns.eq(1).all()
+
+
 def test_skip_frozen_keeps_a_narrower_dtype_after_a_change_of_the_model(operator, client):
     published = {"body": torch.rand(4096), "head": torch.rand(4096)}
     model = {"body": published["body"].bfloat16(), "head": torch.zeros(4096)}

@@ -3,7 +3,6 @@
 import ctypes
 import multiprocessing
 import os
-import signal
 import subprocess
 import sys
 from unittest.mock import patch
@@ -16,7 +15,7 @@ import torch
 from support import SITES, assert_same_tensors, build_model, compute_mean, remove_tied_name, run_round
 
 import shardfold
-from shardfold._tensors import load_pickle_checkpoint
+from shardfold._tensors import has_common_element, load_pickle_checkpoint
 
 PR_SET_DUMPABLE = 4
 NOBODY_ID = 65534
@@ -90,11 +89,6 @@ def test_pickle_that_is_overwritten_before_its_offer_is_an_invalid_file(operator
         operator.publish(path)
 
 
-@pytest.mark.xfail(
-    reason="N168: a strided tensor is copied without a guard",
-    raises=ChildProcessError,
-    strict=True,
-)
 def test_truncated_pickle_with_a_strided_tensor_kills_no_process(tmp_path):
     program = """if True:
         import resource, sys, shardfold
@@ -109,14 +103,47 @@ def test_truncated_pickle_with_a_strided_tensor_kills_no_process(tmp_path):
         _tensors.load_pickle_checkpoint = load_and_truncate
         try:
             _tensors.open_update(sys.argv[1])
-        except shardfold.InvalidInputError:
-            pass
+        except shardfold.InvalidInputError as error:
+            print(error)
     """
     torch.save({"weight": torch.ones(512, 256).T}, path := tmp_path / "model.pt")
-    exit_code = subprocess.run([sys.executable, "-c", program, path], check=False).returncode
-    if exit_code == -signal.SIGBUS:
-        raise ChildProcessError("the process died of SIGBUS")
-    assert exit_code == 0
+    output = subprocess.check_output([sys.executable, "-c", program, path], text=True)
+    assert "model.pt was truncated" in output
+
+
+def test_strided_tensors_of_a_pickle_are_copied_in_blocks(tmp_path):
+    values = torch.rand(6, 5, 7, 9)
+    state = {
+        "permuted": torch.nn.Parameter(values.permute(2, 0, 3, 1)),
+        "sliced": values[1:, ::2, 3:4, 2:],
+        "expanded": values[2, 1, :, :1].expand(3, 7, 40),
+        "windows": values.flatten().unfold(0, 50, 3),
+        "narrow": values.bfloat16().transpose(0, 3),
+        "mask": (values > 0.5).transpose(1, 2),
+    }
+    torch.save(state, tmp_path / "model.pt")
+    with (
+        patch("shardfold._tensors.MAX_MAPPED_READ_BYTES", 100),
+        shardfold.LocalCluster(tmp_path / "model.pt", [1], aggregators=2, coordinators=1) as cluster,
+    ):
+        operator = cluster.connect_operator()
+        operator.publish(tmp_path / "model.pt")
+        assert_same_tensors(operator.fetch_state_dict()[1], {name: state[name].detach() for name in state})
+
+
+def test_overlap_of_strided_views_agrees_with_numpy():
+    generator, memory = np.random.default_rng(1), np.zeros(720, np.uint8)
+
+    def build_view():
+        array = memory.view(generator.choice(["u1", "f2", "f4"]))
+        array = array.reshape(generator.choice([2, 3, 6]), -1, generator.choice([1, 5, 6]))
+        starts = generator.integers(array.shape)
+        steps = generator.choice([-2, -1, 1, 2, 3], 3)
+        return array[tuple(slice(start, None, step) for start, step in zip(starts, steps, strict=True))].T
+
+    for _ in range(5000):
+        first, second = build_view(), build_view()
+        assert has_common_element(first, second) == np.shares_memory(first, second)
 
 
 def test_pickle_is_read_by_a_process_that_has_dropped_its_privileges(operator, tmp_path):
