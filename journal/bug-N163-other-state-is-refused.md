@@ -10,6 +10,9 @@
 
 The refusal of per-parameter state stays, with an upgrade step: nothing tells it from trained weights, and accepting those sends the untrained model without an error.
 
+So does that of `resume.pt`, and of an adapter's later `merged/pytorch_model.bin`: either can be the only save of the last steps. Equal values would prove that the first is harmless,
+but comparing them means unpickling, and reading both files whole before the offer.
+
 **Test.** `test_later_download_into_a_deep_cache_is_ignored` in tests/test_checkpoint_directories.py.
 
-**Cost.** A pickled whole module below the third level is not noticed.
+**Cost.** None since [N161](bug-N161-later-saves-with-other-names.md)'s second fix, which recognizes a whole module by its content.

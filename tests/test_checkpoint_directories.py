@@ -85,6 +85,8 @@ def test_prompt_adapter_replaces_no_whole_model(start_cluster, tmp_path):
         "outputs/2027-01-09/12-00-00/checkpoints/step-10/model.safetensors",
         "model-00001-of-00001.safetensors",
         "trained.safetensors",
+        "trained.sft",
+        "steps/100",
         "pytorch_model.fp16.bin",
         "pytorch_model.bin",
     ],
@@ -94,6 +96,40 @@ def test_later_save_is_refused(cluster, tmp_path, later_name):
     save_in_order(tmp_path, files)
     expect_refused_submit(cluster, tmp_path, f"{later_name} is newer")
     cluster.run_command("model", "publish", tmp_path).expect_error(EXIT_USAGE, f"{later_name} is newer")
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"state/model.safetensors": ["a", "b"]},
+        {"pytorch_lora_weights.safetensors": ["a", "b"]},
+        {"state/model-00001-of-00002.safetensors": ["a"], "state/model-00002-of-00002.safetensors": ["b"]},
+        {"trained.safetensors": ["text.embed", "text.layer", "text.norm"]},
+    ],
+)
+def test_later_save_with_renamed_tensors_is_refused(cluster, tmp_path, files):
+    renamed = {path: dict.fromkeys(names, MODEL["norm"]) for path, names in files.items()}
+    save_in_order(tmp_path, {"model.safetensors": MODEL} | renamed)
+    expect_refused_submit(cluster, tmp_path, f"{next(iter(files))} is newer")
+
+
+def test_later_state_with_some_shapes_of_the_model_is_ignored(start_cluster, tmp_path):
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
+    files = {
+        "model.safetensors": MODEL,
+        "optimizer.safetensors": {f"{name}.exp_avg": tensor for name, tensor in MODEL.items()},
+        "critic.safetensors": {f"critic.{name}": MODEL[name] for name in ("embed", "layer")},
+        "encoder/model.safetensors": {"bias": MODEL["norm"], "weight": VECTOR},
+    }
+    save_in_order(directory, files)
+    cluster.submit_update(1, directory, cluster.open_round([1], min_sites=1)).expect_success()
+
+
+@pytest.mark.parametrize(("name", "byte_count"), [("trained.safetensors", 300), ("a/model.safetensors", 20)])
+def test_truncated_later_save_is_refused(cluster, tmp_path, name, byte_count):
+    save_in_order(tmp_path, {"model.safetensors": MODEL, name: MODEL})
+    os.truncate(tmp_path / name, byte_count)
+    expect_refused_submit(cluster, tmp_path, f"{name} is newer")
 
 
 def test_later_npz_archive_is_refused(cluster, tmp_path):

@@ -3,18 +3,19 @@
 //! A wrong choice discards training without any error, so a directory is refused unless the choice is the one that
 //! transformers, PEFT and diffusers make. journal/checkpoint-directories.md lists what each library leaves behind.
 
-use std::cell::LazyCell;
+mod later_saves;
+
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use shardfold_core::error::{Error, Result};
 use shardfold_core::layout::Layout;
 
-use super::binding::WRAPPER_ATTRIBUTES;
-use super::tensor_set::{read_header, read_index};
-use super::walk::{MIN_SEARCH_DEPTH, walk_directories};
-use super::{build_file_error, distcp, format_list, zip_saves};
+use super::formats::parse_index;
+use super::tensor_set::{read_index, read_index_bytes, read_tensor_entries};
+use super::{build_file_error, format_list};
 
 const TRANSFORMERS_STEM: &str = "model";
 const PEFT_STEM: &str = "adapter_model";
@@ -22,16 +23,15 @@ const DIFFUSERS_STEM: &str = "diffusion_pytorch_model";
 /// Stands for the stems of the files that `torch.distributed.checkpoint` writes, one set for each rank.
 const RANK_FILES_STEM: &str = "shard-*-model";
 const PICKLE_STEMS: [&str; 4] = ["pytorch_model", TRANSFORMERS_STEM, PEFT_STEM, DIFFUSERS_STEM];
-const PICKLE_EXTENSIONS: [&str; 3] = ["bin", "pt", "pth"];
 const MODEL_CARD_NAME: &str = "README.md";
 pub(super) const PEFT_WEIGHTS_NAME: &str = "adapter_model.safetensors";
 const PEFT_CONFIG_NAME: &str = "adapter_config.json";
-const TRAINER_DIRECTORY_PREFIX: &str = "checkpoint-";
 const PEFT_TENSOR_PREFIX: &str = "base_model.model.";
 /// Some adapters also have tensors that belong to no layer of the model.
 const PEFT_TUNER_PREFIX: &str = "base_model.";
 /// Every prompt-learning adapter has this tensor.
 const PEFT_PROMPT_NAME: &str = "prompt_embeddings";
+const UNREADABLE_ADVICE: &str = "fetch must know which tensors it replaces, so make that file readable, or delete it";
 
 pub(super) enum InputFiles {
     Single(PathBuf),
@@ -55,8 +55,10 @@ struct Checkpoint {
     stem: String,
     single_name: Option<String>,
     index_name: Option<String>,
-    /// Empty if the index is unreadable.
+    /// Empty if the index is unreadable or damaged.
     weight_map: BTreeMap<String, String>,
+    /// Why the index is unreadable.
+    index_error: Option<Error>,
     /// `fetch` wrote the index, and no library has saved over it.
     is_index_fetched: bool,
     /// transformers keeps the old index when it saves one file, and deletes only the shards.
@@ -106,26 +108,34 @@ pub(super) struct CheckpointDirectory {
 impl CheckpointDirectory {
     /// A `path` that is no directory counts as an empty one.
     pub fn scan(path: &Path) -> Result<Self> {
-        let mut directory = Self { path: path.into(), file_names: BTreeSet::new(), checkpoints: Vec::new() };
-        if path.is_dir() {
-            directory.file_names = path
-                .read_dir()
-                .and_then(|entries| entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect())
-                .map_err(|error| build_file_error(path, error))?;
-        }
+        let directory = Self::read_entries(path).map_err(|error| build_file_error(path, error))?;
         if directory.file_names.contains("model_index.json") {
             let cause = "it is a diffusers pipeline; name the directory of one component, such as unet or transformer";
             return Err(build_file_error(path, cause));
+        }
+        Ok(directory)
+    }
+
+    fn read_entries(path: &Path) -> io::Result<Self> {
+        let mut directory = Self { path: path.into(), file_names: BTreeSet::new(), checkpoints: Vec::new() };
+        if path.is_dir() {
+            let names = path.read_dir()?.map(|entry| Ok(entry?.file_name().to_string_lossy().into()));
+            directory.file_names = names.collect::<io::Result<_>>()?;
         }
         let mut by_stem: BTreeMap<String, Checkpoint> = BTreeMap::new();
         let visible_names = || directory.file_names.iter().filter(|name| !name.starts_with('.'));
         let mut stem_by_listed_name = BTreeMap::new();
         for (name, stem) in visible_names().filter_map(|name| Some((name, parse_index_name(name)?))) {
-            let index = read_index(&path.join(name)).unwrap_or_default();
+            let bytes = read_index_bytes(&path.join(name));
+            let index = bytes.as_ref().ok().and_then(|bytes| parse_index(bytes).ok()).unwrap_or_default();
+            let index_error = bytes.err().filter(|_| path.join(name).is_file());
             stem_by_listed_name.extend(index.weight_map.values().map(|listed| (listed.clone(), stem.clone())));
             let (is_index_fetched, index_name) = (index.is_fetched(), Some(name.clone()));
             let weight_map = index.weight_map;
-            by_stem.insert(stem, Checkpoint { index_name, weight_map, is_index_fetched, ..Checkpoint::default() });
+            by_stem.insert(
+                stem,
+                Checkpoint { index_name, weight_map, index_error, is_index_fetched, ..Checkpoint::default() },
+            );
         }
         for (name, file_stem) in visible_names().filter_map(|name| Some((name, name.strip_suffix(".safetensors")?))) {
             let shard_stem = match (stem_by_listed_name.get(name), parse_shard_name(name)) {
@@ -166,7 +176,10 @@ impl CheckpointDirectory {
         };
         if checkpoint.is_sharded() && (checkpoint.is_index_fetched || checkpoint.has_tagged_index()) {
             // The same tensors beside an unchanged result are the trained ones, under a name of the caller's choice.
-            let copies = self.find_holders(|name| checkpoint.weight_map.contains_key(name));
+            let has_tensor = |found: &&Checkpoint| {
+                self.read_tensor_names(found).iter().flatten().any(|name| checkpoint.weight_map.contains_key(name))
+            };
+            let copies: Vec<_> = self.iterate_loadable().filter(has_tensor).collect();
             if copies.len() > 1 {
                 return Err(self.build_ambiguity_error(&copies));
             }
@@ -180,7 +193,7 @@ impl CheckpointDirectory {
         let is_shard = |single: &String| {
             let is_own_tensor = |name: &String| checkpoint.weight_map.get(name).is_none_or(|file| file == single);
             checkpoint.weight_map.values().any(|name| name == single)
-                && self.read_tensor_names(checkpoint).iter().all(is_own_tensor)
+                && self.read_tensor_names(checkpoint).iter().flatten().all(is_own_tensor)
         };
         match (checkpoint.get_current_index(), &checkpoint.single_name) {
             (Some(index), Some(single)) if !is_shard(single) => {
@@ -197,78 +210,6 @@ impl CheckpointDirectory {
         }
     }
 
-    /// Fails if the checkpoint's tensors were saved again after it: in a pickle or .distcp file, under another stem or in a subdirectory.
-    pub fn check_later_saves(&self) -> Result<()> {
-        let Ok(checkpoint) = self.select_checkpoint() else { return Ok(()) };
-        let saved_at = self.get_saved_at(checkpoint);
-        let is_last_peft_save = checkpoint.stem == PEFT_STEM && self.is_last_peft_save();
-        let tensor_names = LazyCell::new(|| {
-            let names = self.read_tensor_names(checkpoint);
-            let adapter_names = names.iter().filter(|name| name.starts_with(PEFT_TUNER_PREFIX));
-            let mut all_names: BTreeSet<_> = adapter_names.flat_map(|name| list_live_adapter_names(name)).collect();
-            all_names.extend(names);
-            all_names
-        });
-        for (path, depth) in walk_directories(&self.path) {
-            let Ok(directory) = Self::scan(&path) else { continue };
-            // That save's further adapters are in subdirectories without a model card.
-            let is_further_adapter = is_last_peft_save
-                && depth == 1
-                && !directory.file_names.contains(MODEL_CARD_NAME)
-                && !path.file_name().unwrap_or_default().to_string_lossy().starts_with(TRAINER_DIRECTORY_PREFIX);
-            let is_later_pickle = |name: &&String| {
-                // Deeper directories can be caches of other models, so only the content counts there.
-                let has_library_name = is_pickle_name(name) && depth <= MIN_SEARCH_DEPTH;
-                (has_library_name || zip_saves::has_archive_extension(name))
-                    && directory.get_modified_at(name) > saved_at
-                    && (has_library_name || zip_saves::has_any_tensor(&path.join(name), &tensor_names))
-            };
-            if let Some(name) = directory.file_names.iter().find(is_later_pickle).filter(|_| saved_at.is_some()) {
-                let cause = format!(
-                    "{} is newer than the safetensors files, and may have the trained tensors. If so, save with \
-                     safe_serialization=True; otherwise write it earlier or elsewhere, or name the .safetensors file \
-                     or index to send",
-                    directory.path.join(name).display()
-                );
-                return Err(build_file_error(&self.path, cause));
-            }
-            let is_later_metadata = |name: &&String| {
-                distcp::is_metadata_name(name)
-                    && directory.get_modified_at(name) > saved_at
-                    && distcp::has_any_tensor(&path.join(name), &tensor_names)
-            };
-            if saved_at.is_some()
-                && directory.file_names.iter().any(|name| name.ends_with(".distcp"))
-                && let Some(name) = directory.file_names.iter().find(is_later_metadata)
-            {
-                let cause = format!(
-                    "{} is newer than the safetensors files, and has their tensors in .distcp files; save with \
-                     HuggingFaceStorageWriter, or name the .safetensors file or index to send",
-                    directory.path.join(name).display()
-                );
-                return Err(build_file_error(&self.path, cause));
-            }
-            let is_later_copy =
-                |name: &&String| {
-                    name.ends_with(".safetensors")
-                        && !name.starts_with('.')
-                        && !(is_further_adapter && *name == PEFT_WEIGHTS_NAME)
-                        && directory.get_modified_at(name) > saved_at
-                        && directory.read_file_tensor_names(name).into_iter().flatten().any(|name| {
-                            tensor_names.contains(&name) || tensor_names.contains(&convert_live_name(&name))
-                        })
-                };
-            if let Some(name) = directory.file_names.iter().find(is_later_copy) {
-                let cause = format!(
-                    "{} is newer than the directory's checkpoint, and has its tensors; name the file or index to send",
-                    directory.path.join(name).display()
-                );
-                return Err(build_file_error(&self.path, cause));
-            }
-        }
-        Ok(())
-    }
-
     /// PEFT saves the model card, and then the weights and the configuration of each adapter. `fetch` writes only weights.
     pub fn is_last_peft_save(&self) -> bool {
         let saved_at = self.get_modified_at(PEFT_WEIGHTS_NAME);
@@ -278,15 +219,6 @@ impl CheckpointDirectory {
 
     fn get_modified_at(&self, name: &str) -> Option<SystemTime> {
         self.path.join(name).metadata().and_then(|status| status.modified()).ok()
-    }
-
-    /// A shard that the index does not list belongs to another save.
-    fn get_saved_at(&self, checkpoint: &Checkpoint) -> Option<SystemTime> {
-        let listed_names: BTreeSet<_> = checkpoint.weight_map.values().collect();
-        let is_listed = |name: &&String| checkpoint.stem == RANK_FILES_STEM || listed_names.contains(name);
-        let shard_names = checkpoint.shard_names.iter().filter(is_listed);
-        let names = checkpoint.index_name.iter().chain(&checkpoint.single_name).chain(shard_names);
-        names.filter_map(|name| self.get_modified_at(name)).max()
     }
 
     pub fn has_unlisted_shards(&self) -> bool {
@@ -339,9 +271,11 @@ impl CheckpointDirectory {
     pub fn list_replaced_tensors(&self, layout: &Layout) -> Result<Vec<String>> {
         let (stem, _) = self.select_output(layout)?;
         let indexed = self.checkpoints.iter().filter(|found| found.stem == stem && !found.is_index_stale);
-        let stored = self.list_replaced_files(&stem).into_iter().filter(|name| name.ends_with(".safetensors"));
-        let stored_names = stored.filter_map(|name| self.read_file_tensor_names(&name)).flatten();
-        Ok(stored_names.chain(indexed.flat_map(|found| found.weight_map.keys().cloned())).collect())
+        let mut names: Vec<_> = indexed.flat_map(|found| found.weight_map.keys().cloned()).collect();
+        for name in self.list_replaced_files(&stem).iter().filter(|name| name.ends_with(".safetensors")) {
+            names.extend(read_replaced_names(&self.path.join(name))?.into_iter().flatten());
+        }
+        Ok(names)
     }
 
     /// Returns whether `fetch` is known to have written the checkpoint. A library's save may have renamed its tensors.
@@ -362,8 +296,12 @@ impl CheckpointDirectory {
         let cause = match *library {
             [] => {
                 let names: HashSet<_> = layout.tensors.iter().map(|spec| &spec.name).collect();
-                let has_tensor = |name: &String| names.contains(name);
-                let holders: Vec<_> = self.find_holders(has_tensor).into_iter().filter(is_own).collect();
+                let mut holders = Vec::new();
+                for found in self.iterate_loadable().filter(is_own) {
+                    if self.read_tensor_names(found)?.iter().any(|name| names.contains(name)) {
+                        holders.push(found);
+                    }
+                }
                 let has_config = self.file_names.iter().any(|name| name.ends_with("config.json"));
                 match *holders {
                     [] => return Ok(None),
@@ -381,7 +319,7 @@ impl CheckpointDirectory {
                     .into()
             }
             [checkpoint] => {
-                let names = self.read_tensor_names(checkpoint);
+                let names = self.read_tensor_names(checkpoint)?;
                 let is_result_adapter = is_adapter(layout.tensors.iter().map(|tensor| &tensor.name));
                 let is_same_kind = is_adapter(&names) == is_result_adapter;
                 if names.is_empty()
@@ -419,30 +357,21 @@ impl CheckpointDirectory {
         self.checkpoints.iter().filter(|checkpoint| checkpoint.get_entry_name().is_some())
     }
 
-    /// Returns the checkpoints that have a tensor whose name satisfies `is_match`.
-    fn find_holders(&self, is_match: impl Fn(&String) -> bool) -> Vec<&Checkpoint> {
-        self.iterate_loadable().filter(|checkpoint| self.read_tensor_names(checkpoint).iter().any(&is_match)).collect()
-    }
-
-    fn read_file_tensor_names(&self, name: &str) -> Option<impl Iterator<Item = String> + use<>> {
-        Some(read_header(&self.path.join(name)).ok()?.1.tensors.into_iter().map(|entry| entry.name))
-    }
-
-    /// Returns no names for an unreadable file.
-    fn read_tensor_names(&self, checkpoint: &Checkpoint) -> Vec<String> {
-        let read_names = |name: &String| self.read_file_tensor_names(name);
-        match checkpoint.single_name.as_ref().and_then(read_names) {
-            Some(names) => names.collect(),
-            None if checkpoint.stem == RANK_FILES_STEM => checkpoint
-                .shard_names
-                .iter()
-                .filter_map(read_names)
-                .flatten()
-                .collect::<BTreeSet<_>>()
-                .into_iter()
-                .collect(),
-            None => checkpoint.weight_map.keys().cloned().collect(),
+    /// Fails for an unreadable file, and returns no names for a damaged one.
+    fn read_tensor_names(&self, checkpoint: &Checkpoint) -> Result<Vec<String>> {
+        if let Some(name) = &checkpoint.single_name
+            && let Some(names) = read_replaced_names(&self.path.join(name))?
+        {
+            return Ok(names);
         }
+        if let Some(error) = &checkpoint.index_error {
+            return Err(Error::new(error.code, format!("{error}; {UNREADABLE_ADVICE}")));
+        }
+        let mut names: BTreeSet<_> = checkpoint.weight_map.keys().cloned().collect();
+        for name in checkpoint.shard_names.iter().filter(|_| checkpoint.stem == RANK_FILES_STEM) {
+            names.extend(read_replaced_names(&self.path.join(name))?.into_iter().flatten());
+        }
+        Ok(names.into_iter().collect())
     }
 
     fn build_ambiguity_error(&self, candidates: &[&Checkpoint]) -> Error {
@@ -456,6 +385,13 @@ impl CheckpointDirectory {
         }
         build_file_error(&self.path, cause)
     }
+}
+
+/// Returns the names of the tensors in a file that `fetch` may replace, or `None` if it has no safetensors header.
+pub(super) fn read_replaced_names(path: &Path) -> Result<Option<Vec<String>>> {
+    let entries =
+        read_tensor_entries(path).map_err(|error| build_file_error(path, format!("{error}; {UNREADABLE_ADVICE}")))?;
+    Ok(entries.map(|entries| entries.into_iter().map(|entry| entry.name).collect()))
 }
 
 fn is_adapter<'a>(tensor_names: impl IntoIterator<Item = &'a String>) -> bool {
@@ -474,24 +410,9 @@ pub(super) fn find_common_name<'a>(names: &'a [String], layout: &'a Layout) -> O
     })
 }
 
-/// Removes from `name` the attributes of wrappers such as `torch.compile`, and the name of a LoRA adapter.
-fn convert_live_name(name: &str) -> String {
-    let mut parts: Vec<_> = name.split('.').filter(|part| !WRAPPER_ATTRIBUTES.contains(part)).collect();
-    if matches!(parts[..], [.., "lora_A" | "lora_B", _, _]) {
-        parts.remove(parts.len() - 2);
-    }
-    parts.join(".")
-}
-
 /// Yields `a.b.c`, `b.c` and `c`.
 pub(super) fn iterate_name_suffixes(name: &str) -> impl Iterator<Item = &str> {
     std::iter::successors(Some(name), |name| Some(name.split_once('.')?.1))
-}
-
-/// Returns the names that a tensor of an adapter's file can have in the live state dict of PEFT's default adapter.
-fn list_live_adapter_names(name: &str) -> impl Iterator<Item = String> {
-    let inserted = name.rsplit_once('.').map(|(module, parameter)| format!("{module}.default.{parameter}"));
-    inserted.into_iter().chain([format!("{name}.default")])
 }
 
 /// Fails if diffusers would load an index beside `output` instead of that file.
@@ -508,12 +429,6 @@ pub(super) fn check_overriding_index(output: &Path) -> Result<()> {
         }
         _ => Ok(()),
     }
-}
-
-/// A variant and an index count, as in `pytorch_model.bin.index.fp16.json`. Training state such as `optimizer.pt` does not.
-fn is_pickle_name(name: &str) -> bool {
-    let mut parts = name.split('.');
-    parts.next().is_some_and(|stem| PICKLE_STEMS.contains(&stem)) && parts.any(|part| PICKLE_EXTENSIONS.contains(&part))
 }
 
 /// Returns the stem's base and the variant of a library's `.bin` file or shard.

@@ -4,9 +4,10 @@
 //! bound, so it is searched as a stream.
 
 use std::collections::{BTreeSet, HashSet};
-use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
+
+use super::tensor_set::open_regular_file;
 
 /// The opcode that follows each string, from pickle protocol 4 on.
 const MEMOIZE_OPCODE: u8 = 0x94;
@@ -20,8 +21,8 @@ pub(super) fn is_metadata_name(name: &str) -> bool {
 }
 
 /// Returns whether a key in the metadata at `path` is one of `tensor_names`, with or without a dotted prefix.
-pub(super) fn has_any_tensor(path: &Path, tensor_names: &BTreeSet<String>) -> bool {
-    let Some(file) = path.is_file().then(|| File::open(path).ok()).flatten() else { return false };
+pub(super) fn has_any_tensor(path: &Path, tensor_names: &BTreeSet<String>) -> io::Result<bool> {
+    let Some(file) = open_regular_file(path)? else { return Ok(false) };
     // A string of under 256 bytes follows its length.
     let list_suffixes = |name: &String| {
         [Some(b'.'), u8::try_from(name.len()).ok().filter(|&length| length != MEMOIZE_OPCODE)]
@@ -30,14 +31,17 @@ pub(super) fn has_any_tensor(path: &Path, tensor_names: &BTreeSet<String>) -> bo
     let suffixes: HashSet<_> = tensor_names.iter().flat_map(list_suffixes).collect();
     let lengths: BTreeSet<_> = suffixes.iter().map(Vec::len).collect();
     let mut reader = BufReader::new(file);
-    std::iter::from_fn(|| read_part(&mut reader))
-        .take_while(|part| !part.ends_with(END_OF_KEYS))
-        .any(|part| lengths.range(..=part.len()).any(|length| suffixes.contains(&part[part.len() - length..])))
+    while let Some(part) = read_part(&mut reader)?.filter(|part| !part.ends_with(END_OF_KEYS)) {
+        if lengths.range(..=part.len()).any(|length| suffixes.contains(&part[part.len() - length..])) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Returns the bytes before the next `MEMOIZE_OPCODE`.
-fn read_part(reader: &mut impl BufRead) -> Option<Vec<u8>> {
+fn read_part(reader: &mut impl BufRead) -> io::Result<Option<Vec<u8>>> {
     let mut part = Vec::new();
-    reader.take(MAX_PART_BYTES).read_until(MEMOIZE_OPCODE, &mut part).ok()?;
-    (part.pop()? == MEMOIZE_OPCODE).then_some(part)
+    reader.take(MAX_PART_BYTES).read_until(MEMOIZE_OPCODE, &mut part)?;
+    Ok((part.pop() == Some(MEMOIZE_OPCODE)).then_some(part))
 }

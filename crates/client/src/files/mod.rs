@@ -12,6 +12,7 @@ mod output;
 mod output_locks;
 mod rank_files;
 pub(crate) mod region;
+mod shapes;
 mod staging;
 mod targets;
 mod tensor_set;
@@ -55,9 +56,10 @@ pub(crate) fn check_skipped_tensors(path: &Path, layout: &Layout, skipped: &Layo
     let directory = checkpoint::CheckpointDirectory::scan(path)?;
     let mut replaced_names = if path.is_dir() {
         directory.list_replaced_tensors(layout)?
+    } else if is_flat_file(path) {
+        TensorSet::open(path).map_or(Vec::new(), |_| vec![FLAT_TENSOR_NAME.into()])
     } else {
-        let Ok(stored) = TensorSet::open(path) else { return Ok(()) };
-        stored.tensors.into_iter().map(|tensor| tensor.spec.name).collect()
+        checkpoint::read_replaced_names(path)?.unwrap_or_default()
     };
     let hidden_name = directory.find_pickled_weights(layout).filter(|_| replaced_names.is_empty());
     // The name of an updated tensor can end with that of a frozen one.

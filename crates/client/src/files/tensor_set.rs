@@ -1,6 +1,8 @@
 //! The named tensors of a model or update, and the layout that they define.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fs::File;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -198,13 +200,38 @@ pub(super) fn get_extension(path: &Path) -> String {
 }
 
 pub(super) fn read_index(path: &Path) -> Result<Index> {
+    formats::parse_index(&read_index_bytes(path)?).map_err(|cause| build_file_error(path, cause))
+}
+
+pub(super) fn read_index_bytes(path: &Path) -> Result<Vec<u8>> {
     let file = InputFile::open(path)?;
     if file.byte_count > formats::MAX_HEADER_BYTES {
         let cause = format!("the index has {} bytes; the limit is {}", file.byte_count, formats::MAX_HEADER_BYTES);
         return Err(build_file_error(path, cause));
     }
-    let bytes = read_prefix(&file, file.byte_count);
-    bytes.and_then(|bytes| formats::parse_index(&bytes)).map_err(|cause| build_file_error(path, cause))
+    read_prefix(&file, file.byte_count).map_err(|cause| build_file_error(path, cause))
+}
+
+/// Returns `None` if `path` is missing or no regular file. Opening a FIFO would block.
+pub(super) fn open_regular_file(path: &Path) -> io::Result<Option<File>> {
+    match path.metadata().and_then(|status| status.is_file().then(|| File::open(path)).transpose()) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => Ok(None),
+        result => result,
+    }
+}
+
+/// Returns the tensors that a safetensors header lists, even if their data is truncated, or `None` without such a header.
+pub(super) fn read_tensor_entries(path: &Path) -> io::Result<Option<Vec<TensorEntry>>> {
+    let Some(file) = open_regular_file(path)? else { return Ok(None) };
+    let mut bytes = Vec::new();
+    (&file).take(formats::LENGTH_PREFIX_BYTES + 1).read_to_end(&mut bytes)?;
+    let data_offset = formats::parse_safetensors_data_offset(&bytes, file.metadata()?.len());
+    let (Ok(data_offset), Some(b'{' | b' ')) = (data_offset, bytes.last()) else { return Ok(None) };
+    let remaining_bytes = data_offset.saturating_sub(bytes.len() as u64);
+    bytes.reserve_exact(remaining_bytes as usize);
+    file.take(remaining_bytes).read_to_end(&mut bytes)?;
+    let header = serde_json::from_slice::<Header>(&bytes[formats::LENGTH_PREFIX_BYTES as usize..]);
+    Ok(header.ok().map(|header| header.tensors))
 }
 
 pub(super) fn read_header(path: &Path) -> Result<(Arc<InputFile>, Header)> {
