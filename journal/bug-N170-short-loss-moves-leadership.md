@@ -11,5 +11,18 @@ The command had ended by then, so in an idle cluster no site had reached the lea
 
 **Test.** `test_one_relayed_request_of_one_site_moves_no_leadership` in tests/test_leader_outages.py.
 
-**Cost.** A leader that is blocked for the only active site hands over about 2 s later, or not at all if the relayed command ends first. Two such losses within 15 s
-can still move the leadership, if no site reaches the leader in the 3 s around the second.
+**Cost.** A leader that is blocked for the only active site hands over about 2 s later, or not at all if the relayed command ends first.
+
+## Two losses within 15 s
+
+**Symptom.** They still moved the leadership in 0.5.0, although the site had reached the leader between them.
+
+**Cause.** The leader looked for a site's contact only in the 3 s around the second relay.
+
+**Fix.** It looks back to the first relay, as it does for redirects. Test: `test_relayed_requests_before_and_after_a_direct_one_move_no_leadership`.
+
+**Cost.** If the leader becomes blocked within 15 s of an unrelated relay, the handover can take up to 15 s longer. Requests are relayed meanwhile.
+
+**Open.** Without any contact between the losses, the coordinators see what a blocked leader would show: each command ends before TCP repeats its SYN.
+The leadership then moves, in a cluster that no site is using. Ignoring such commands would undo the handover of [K27](bug-K27-leader-blocked-for-some-sites.md).
+The expected failure is in tests/known_issues/test_packet_losses.py.

@@ -47,22 +47,45 @@ def test_handover_of_a_blocked_leader_makes_no_waiting_site_late(cluster, worklo
     assert failures == []
 
 
-def test_one_relayed_request_of_one_site_moves_no_leadership(cluster):
-    leader, profile = cluster.get_leader(), cluster.get_profile(1)
+def put_leader_first_in_profile(cluster, site):
+    leader, profile = cluster.get_leader(), cluster.get_profile(site)
     nodes = sorted(cluster.list_nodes("coordinator"), key=lambda node: node != leader)
     addresses = ["{}:{}".format(*get_node_address(cluster, node)) for node in nodes]
     profile.write_text(re.sub(r"coordinators = \[[^]]*]", f"coordinators = {addresses}", profile.read_text()))
+    return leader
+
+
+def run_relayed_command(cluster, site):
     # The leader refuses a handover if a site has reached it in the last 3 s.
     time.sleep(4)
-    block_leader(cluster, [1])
+    block_leader(cluster, [site])
     started_at = time.monotonic()
-    cluster.run_command("round", "show", 1, site=1).expect_success()
+    cluster.run_command("round", "show", 1, site=site).expect_success()
     if time.monotonic() > started_at + 2.5:
         pytest.skip("the relayed requests may have been 2 s apart")
     cluster.network.heal_partitions()
+
+
+def has_handed_over(cluster, leader):
     # A follower asks for the leadership 1 s after a relay.
     time.sleep(5)
-    assert "hands over" not in (cluster.directory / "nodes" / leader / "log").read_text()
+    return "hands over" in (cluster.directory / "nodes" / leader / "log").read_text()
+
+
+def test_one_relayed_request_of_one_site_moves_no_leadership(cluster):
+    leader = put_leader_first_in_profile(cluster, 1)
+    run_relayed_command(cluster, 1)
+    assert not has_handed_over(cluster, leader)
+
+
+def test_relayed_requests_before_and_after_a_direct_one_move_no_leadership(cluster):
+    leader = put_leader_first_in_profile(cluster, 1)
+    run_relayed_command(cluster, 1)
+    # The follower's request for the leadership covers the time since the first relay, less its own latency.
+    time.sleep(3)
+    cluster.run_command("round", "show", 1, site=1).expect_success()
+    run_relayed_command(cluster, 1)
+    assert not has_handed_over(cluster, leader)
 
 
 @pytest.mark.parametrize("fault", ["stateful firewall", "large packets lost"])

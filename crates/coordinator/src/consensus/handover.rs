@@ -85,8 +85,8 @@ pub struct ClientTraffic {
     contacts: Mutex<Contacts>,
     /// Changes with each redirect to a known leader.
     redirects: watch::Sender<ForwardedClient>,
-    /// Changes with each relayed request that may cause a handover.
-    relays: watch::Sender<ForwardedClient>,
+    /// Changes with each relayed request that may cause a handover. The duration is the age of the first such request.
+    relays: watch::Sender<(ForwardedClient, Duration)>,
     /// The site and time of the first relayed request. The next one after `MAX_REDIRECT_GAP` replaces it.
     first_site_relay: Mutex<Option<(Identity, Instant)>>,
 }
@@ -97,7 +97,7 @@ impl Default for ClientTraffic {
         Self {
             contacts: Mutex::new(Contacts::new(Instant::now())),
             redirects: watch::Sender::new(client),
-            relays: watch::Sender::new(client),
+            relays: watch::Sender::new((client, Duration::ZERO)),
             first_site_relay: Mutex::new(None),
         }
     }
@@ -117,19 +117,25 @@ impl ClientTraffic {
 
     /// A site asks for a relay after a single lost SYN, so its first relays cause no handover.
     pub fn record_relay(&self, kind: ClientKind, identity: &Identity, socket: &TcpStream) {
-        if matches!(kind, ClientKind::Operator) || self.record_site_relay(identity) {
-            self.relays.send_replace(ForwardedClient::new(kind, socket));
+        let first_relay_age = match kind {
+            ClientKind::Site => self.record_site_relay(identity),
+            ClientKind::Operator => Some(Duration::ZERO),
+        };
+        if let Some(age) = first_relay_age {
+            self.relays.send_replace((ForwardedClient::new(kind, socket), age));
         }
     }
 
-    /// Returns whether this relay follows a recent one of another site, or one that is at least `MIN_REDIRECT_GAP` old.
-    fn record_site_relay(&self, site: &Identity) -> bool {
+    /// Returns the age of the first recent relay, if that was another site's or is at least `MIN_REDIRECT_GAP` old.
+    fn record_site_relay(&self, site: &Identity) -> Option<Duration> {
         let mut first_relay = self.first_site_relay.lock();
         match first_relay.as_ref().map(|(first_site, relayed_at)| (first_site != site, relayed_at.elapsed())) {
-            Some((is_other_site, age)) if age < MAX_REDIRECT_GAP => is_other_site || age >= MIN_REDIRECT_GAP,
+            Some((is_other_site, age)) if age < MAX_REDIRECT_GAP => {
+                (is_other_site || age >= MIN_REDIRECT_GAP).then_some(age)
+            }
             _ => {
                 *first_relay = Some((site.clone(), Instant::now()));
-                false
+                None
             }
         }
     }
@@ -161,13 +167,14 @@ impl RaftNode {
     }
 
     /// A client asks for a relay only after a timeout at the leader, and may then finish without another redirect.
-    /// It also dials the leader again at once, and that connection counts as a contact.
+    /// It also dials the leader again at once, and that connection counts as a contact. A contact since the first
+    /// relay shows that the relays followed separate packet losses.
     async fn follow_relays(&self) {
         let mut relays = self.client_traffic.relays.subscribe();
         while relays.changed().await.is_ok() {
-            let ForwardedClient { kind, arrival_timeout } = *relays.borrow();
+            let (ForwardedClient { kind, arrival_timeout }, first_relay_age) = *relays.borrow();
             sleep(arrival_timeout).await;
-            self.request_handover(kind, MIN_REDIRECT_GAP + arrival_timeout).await;
+            self.request_handover(kind, MIN_REDIRECT_GAP.max(first_relay_age) + arrival_timeout).await;
         }
     }
 
