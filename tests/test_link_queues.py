@@ -67,6 +67,7 @@ def fill_uplink_queue(cluster, request, queue_seconds):
     cross_traffic = Process([*prefix, sys.executable, "-c", CROSS_TRAFFIC_PROGRAM, 250_000, queue_seconds])
     request.addfinalizer(cross_traffic.kill)
     assert poll_until(cross_traffic.get_lines, bool, 60)
+    return cross_traffic
 
 
 def test_site_whose_dials_take_longer_than_the_site_timeout_is_kept(start_cluster, tmp_path, request):
@@ -76,6 +77,43 @@ def test_site_whose_dials_take_longer_than_the_site_timeout_is_kept(start_cluste
     fill_uplink_queue(cluster, request, 4)
     round_number = cluster.open_round()
     workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+
+
+def test_site_that_is_silent_for_45_seconds_while_a_path_has_a_queue_of_10_seconds_is_kept(
+    start_cluster, tmp_path, request
+):
+    """The partition of site 2 stands for the retransmission timeouts of a site that shares that queue."""
+    workload = Workload(tmp_path / "updates", range(1, 9))
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, aggregators=2)
+    # Otherwise the sudden queue causes retransmissions, and site 1 replaces the connections that measure it.
+    cluster.network.set_retransmission_timeout(20_000)
+    round_number = cluster.open_round()
+    options = {"max_rate": workload.get_rate(20), "leader_timeout": "3m"}
+    submits = workload.start_submits(cluster, round_number, **options)
+    for submit in submits.values():
+        submit.wait_for_bytes_sent(1)
+    cross_traffic = fill_uplink_queue(cluster, request, 10)
+    time.sleep(10)
+    cluster.network.cut_off("site-2", [], "dial")
+    time.sleep(45)
+    cluster.network.heal_partitions()
+    cross_traffic.kill()
+    cluster.network.limit_uplink("site-1", None)
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_sites_behind_one_uplink_with_a_queue_of_14_seconds_are_not_dropped(start_cluster, tmp_path):
+    workload = Workload(tmp_path / "updates", range(1, 16), element_count=150_000)
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True)
+    cluster.network.limit_shared_uplink([f"site-{site}" for site in range(1, 8)], 0.5)
+    round_number = cluster.open_round()
+    workload.start_submits(cluster, round_number, leader_timeout="3m")
+    shown = poll_until(
+        lambda: cluster.show_round(round_number),
+        lambda shown: shown["refused"] or shown["state"] == "committed",
+        120,
+    )
+    assert shown["refused"] == []
 
 
 def test_first_dial_that_times_out_in_the_uplink_queue_moves_no_leadership(start_cluster, tmp_path, request):

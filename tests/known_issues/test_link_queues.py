@@ -20,19 +20,3 @@ def test_site_offers_through_an_uplink_with_a_queue_of_11_seconds(start_cluster,
     )
     with check_promise():
         assert shown["offered"] == [1], submit.get_lines()[-1:]
-
-
-@known_bug("N171", "a live site behind a congested shared uplink is silent for 30 s", is_race=True)
-def test_sites_behind_one_uplink_with_a_queue_of_14_seconds_are_not_dropped(start_cluster, tmp_path):
-    workload = Workload(tmp_path / "updates", range(1, 16), element_count=150_000)
-    cluster = start_cluster(workload.model_path, workload.sites, isolated=True)
-    cluster.network.limit_shared_uplink([f"site-{site}" for site in range(1, 8)], 0.5)
-    round_number = cluster.open_round()
-    workload.start_submits(cluster, round_number, leader_timeout="3m")
-    shown = poll_until(
-        lambda: cluster.show_round(round_number),
-        lambda shown: shown["refused"] or shown["state"] == "committed",
-        120,
-    )
-    with check_promise():
-        assert shown["refused"] == []

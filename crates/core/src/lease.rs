@@ -85,6 +85,8 @@ struct Lease {
     /// When it last completed a payload or a pong.
     responded_at: Option<Duration>,
     fragment_at: Option<Duration>,
+    /// How long a new connection would have taken on its path at `fragment_at`.
+    reconnection_time: Duration,
     was_last_pong_prompt: bool,
     /// When its last pong arrived, if that and the one before were prompt. One alone may follow a sender's backoff.
     prompt_at: Option<Duration>,
@@ -133,8 +135,9 @@ impl LeaseTable {
     /// Records bytes of a payload that is still incomplete. On a slow link, one block can take longer than any timeout.
     /// `path_timeout` bounds a round trip of the connection, with a retransmission.
     pub fn record_fragment(&mut self, site: SiteId, path_timeout: Duration) {
-        self.reconnection_time = self.reconnection_time.max(path_timeout * OPENING_ROUND_TRIP_COUNT.into());
         let lease = self.leases.entry(site).or_default();
+        lease.reconnection_time = path_timeout * OPENING_ROUND_TRIP_COUNT.into();
+        self.reconnection_time = self.reconnection_time.max(lease.reconnection_time);
         (lease.fragment_at, lease.silent_time) = (Some(self.now), Duration::ZERO);
     }
 
@@ -271,6 +274,8 @@ impl LeaseTable {
             && are_others_responsive(responsive_count, count_demands(&|demand| demand.is_connected));
         let awaited_count = count_demands(&|demand| demand.is_awaited);
         let is_queue_empty = live.iter().any(|(demand, lease)| !demand.is_awaited && self.is_recent(lease.prompt_at));
+        let delayed = live.iter().filter(|(_, lease)| self.is_recent(lease.fragment_at));
+        let current_reconnection_time = delayed.map(|(_, lease)| lease.reconnection_time).max().unwrap_or_default();
         LeaseReport {
             expected_count: self.demands.len() as u32,
             responsive_count: responsive_count as u32,
@@ -281,6 +286,7 @@ impl LeaseTable {
             is_congested: self.is_recent(self.received_at) && !are_others_served,
             is_link_suspect: awaited_count < MIN_COMPARED_SITE_COUNT && !is_queue_empty,
             reconnection_ms: self.reconnection_time.min(MAX_RECONNECTION_TIME).as_millis() as u64,
+            current_reconnection_ms: current_reconnection_time.as_millis() as u64,
             waits: self.list_waits(),
         }
     }
@@ -364,6 +370,16 @@ mod tests {
         }
         let LeaseReport { responsive_ranges, waits, .. } = table.build_report();
         assert_eq!((responsive_ranges.len(), waits[0].silent_ms, waits[0].wait_ms), (1, 1000, 20_000));
+    }
+
+    #[test]
+    fn report_the_current_reconnection_time_only_while_a_pong_is_overdue() {
+        let mut table = LeaseTable::default();
+        table.record_fragment(SiteId(0), Duration::from_secs(20));
+        for (elapsed_ms, expected_ms) in [(1000, 60_000), (2000, 0)] {
+            run_for(&mut table, elapsed_ms, &[Some(10)], TICK);
+            assert_eq!(table.build_report().current_reconnection_ms, expected_ms);
+        }
     }
 
     #[test]

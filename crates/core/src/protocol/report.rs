@@ -171,6 +171,9 @@ pub struct LeaseReport {
     /// How long a new connection may take on the slowest path that this round has had.
     #[serde(default)]
     pub reconnection_ms: u64,
+    /// The same without an upper bound, for only the connections whose pong is overdue now.
+    #[serde(default)]
+    pub current_reconnection_ms: u64,
     /// Of the awaited sites: the silent ones, the slowest, and some others in rotation.
     pub waits: Vec<SiteWait>,
 }

@@ -43,10 +43,11 @@ impl SiteMonitor {
         let elapsed_ms = now - std::mem::replace(&mut self.reviewed_at, now);
         let cluster_factor = review.compute_cluster_factor(&self.records);
         self.is_delay_common = cluster_factor > 1;
+        let factor = cluster_factor.max(review.compute_queue_factor());
         let are_calls_delayed = review.aggregators.are_calls_delayed(now);
         for (&site, record) in &mut self.records {
             if can_accept {
-                review.advance_site_timeouts(site, record, elapsed_ms, cluster_factor, are_calls_delayed);
+                review.advance_site_timeouts(site, record, elapsed_ms, factor, are_calls_delayed);
             } else {
                 (record.absent_ms, record.silent_ms) = (0, 0);
             }
@@ -74,6 +75,14 @@ impl Review<'_> {
             .compute_median(|_, progress| Some(self.compute_aggregator_factor(&progress.leases) as f64));
         let present = records.values().filter(|record| record.is_present(self.limits, self.clock.get_now()));
         self.compute_timeout_factor(present.count(), records.len()).max(median_factor.unwrap_or(1.0) as u64)
+    }
+
+    /// Returns how many timeouts a reconnection takes on the slowest current path. Any site may share that path's queue,
+    /// and TCP can then delay even its handshakes for so long that no node has measured its own round trip.
+    fn compute_queue_factor(&self) -> u64 {
+        let reports = iterate_current_reports(self.aggregators, self.clock.get_now());
+        let reconnection_ms = reports.map(|(_, progress)| progress.leases.current_reconnection_ms).max().unwrap_or(0);
+        reconnection_ms.div_ceil(self.limits.get_timeout_ms()).clamp(1, COMMON_DELAY_FACTOR as u64)
     }
 
     /// Returns whether the site reports an aggregator that many others cannot reach either. Dropping most sites for a

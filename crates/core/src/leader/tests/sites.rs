@@ -65,6 +65,25 @@ fn suspect_silent_site_and_drop_it_at_the_timeout() {
 }
 
 #[test]
+fn keep_a_silent_site_longer_only_while_a_path_has_a_long_queue() {
+    // The reconnection time, the end of the queue, and the time of the drop.
+    let cases = [(30, 200, 30), (50, 200, 60), (180, 200, 120), (180, 40, 60)];
+    for (reconnection_seconds, queue_seconds, drop_seconds) in cases {
+        for present_sites in [&[1, 3][..], &[1, 2, 3]] {
+            let mut harness = start_harness();
+            harness.run_scripted(drop_seconds + 3, |harness, elapsed_ms| {
+                assert!(elapsed_ms > 1000 * (drop_seconds - 8) || harness.list_drops().is_empty(), "{elapsed_ms} ms");
+                harness.send_heartbeats(present_sites.iter().copied());
+                harness.set_silence(0, &[2], elapsed_ms);
+                harness.scripts[1].progress.leases.current_reconnection_ms =
+                    if elapsed_ms <= 1000 * queue_seconds { 1000 * reconnection_seconds } else { 0 };
+            });
+            assert_eq!(harness.list_drops(), [(2, ErrorCode::DroppedSilent)], "drop_seconds={drop_seconds}");
+        }
+    }
+}
+
+#[test]
 fn drop_a_site_that_was_lost_before_its_turn_soon_after_it() {
     let mut harness = start_harness();
     harness.run_scripted(33, |harness, elapsed_ms| {
