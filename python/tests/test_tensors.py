@@ -219,6 +219,24 @@ def test_untied_target_is_refused_rather_than_left_stale():
         assert_same_tensors(target, state)
 
 
+def test_target_with_one_name_of_a_stale_tie_is_refused(tmp_path):
+    """The file has both tensors, and the metadata of the time when they were tied."""
+    path, target = tmp_path / "model.safetensors", {"wte": torch.zeros(4)}
+    safetensors.torch.save_file({"head": torch.ones(4), "wte": torch.ones(4)}, path, {"head": "wte"})
+    with shardfold.LocalCluster(path, [1], aggregators=2, coordinators=1) as cluster:
+        operator = cluster.connect_operator()
+        operator.publish(path)
+        operator.fetch_into(target)
+        safetensors.torch.save_file(
+            {"head": torch.full([4], 5.0), "wte": torch.ones(4)}, path, {"head": "wte"}
+        )
+        for options in ({}, {"freeze": "wte"}):
+            operator.publish(path, **options)
+            with pytest.raises(shardfold.LayoutMismatchError, match=r"head.*wte.*pass each"):
+                operator.fetch_into(target, skip_frozen=True)
+            assert target["wte"].tolist() == [1] * 4
+
+
 def test_tensor_with_a_freed_storage_is_refused(operator):
     state = {**build_model(1).state_dict(), "projection.bias": torch.zeros(204)[1:]}
     state["projection.bias"].untyped_storage().resize_(0)
