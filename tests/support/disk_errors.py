@@ -4,6 +4,7 @@ import subprocess
 from pathlib import Path
 
 from tests.support.cluster import Cluster
+from tests.support.command import wait_until
 
 _PRELOAD_SOURCE = """
 #define _GNU_SOURCE
@@ -12,6 +13,7 @@ _PRELOAD_SOURCE = """
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
 
 /* A rule is a symbolic link to the error code, followed by the prefix of the failing paths. */
@@ -22,12 +24,22 @@ static int apply_rule(const char *rule_path, const char *path) {
     return strncmp(path, prefix, strlen(prefix)) == 0 && (errno = code);
 }
 
+static void read_descriptor_path(int descriptor, char path[4096]) {
+    char link_path[64];
+    sprintf(link_path, "/proc/self/fd/%d", descriptor);
+    readlink(link_path, path, 4095);
+}
+
 ssize_t pread64(int descriptor, void *buffer, size_t count, off64_t offset) {
     ssize_t (*call)(int, void *, size_t, off64_t) = dlsym(RTLD_NEXT, "pread64");
-    char link_path[64], path[4096] = {0};
-    sprintf(link_path, "/proc/self/fd/%d", descriptor);
-    readlink(link_path, path, sizeof path - 1);
-    return apply_rule(RULE_PATH "-reads", path) ? -1 : call(descriptor, buffer, count, offset);
+    char path[4096] = {0};
+    read_descriptor_path(descriptor, path);
+    if (apply_rule(RULE_PATH "-reads", path)) return -1;
+    ssize_t byte_count = call(descriptor, buffer, count, offset);
+    /* The code of this rule is the offset plus 1. It applies once. */
+    if (byte_count > 0 && apply_rule(RULE_PATH "-bytes", path) && errno == offset + 1)
+        *(char *)buffer ^= remove(RULE_PATH "-bytes") == 0;
+    return byte_count;
 }
 
 int open64(const char *path, int flags, int mode) {
@@ -42,8 +54,21 @@ void *opendir(const char *path) {
 
 int unlink(const char *path) {
     int (*call)(const char *) = dlsym(RTLD_NEXT, "unlink");
-    return apply_rule(RULE_PATH, path) ? -1 : call(path);
+    return apply_rule(RULE_PATH, path) || apply_rule(RULE_PATH "-deletions", path) ? -1 : call(path);
 }
+
+/* The code of this rule is the delay in seconds. */
+static int run_sync(const char *name, int descriptor) {
+    int (*call)(int) = dlsym(RTLD_NEXT, name);
+    char path[4096] = {0};
+    read_descriptor_path(descriptor, path);
+    for (time_t start = time(NULL); apply_rule(RULE_PATH "-syncs", path) && time(NULL) - start < errno;)
+        usleep(50000);
+    return call(descriptor);
+}
+
+int fsync(int descriptor) { return run_sync("fsync", descriptor); }
+int fdatasync(int descriptor) { return run_sync("fdatasync", descriptor); }
 """
 
 
@@ -66,6 +91,20 @@ class DiskErrors:
 
     def fail_reads(self, prefix: Path, error_code: int) -> None:
         self._rule_path.with_name("rule-reads").symlink_to(f"{error_code}{prefix}")
+
+    def corrupt_next_read(self, prefix: Path, offset: int) -> None:
+        """Flips a bit in the result of one read at `offset`. The file stays intact."""
+        self._rule_path.with_name("rule-bytes").symlink_to(f"{offset + 1}{prefix}")
+
+    def wait_for_corrupt_read(self) -> None:
+        wait_until(lambda: not self._rule_path.with_name("rule-bytes").is_symlink(), "corrupt read")
+
+    def fail_deletions(self, prefix: Path, error_code: int) -> None:
+        self._rule_path.with_name("rule-deletions").symlink_to(f"{error_code}{prefix}")
+
+    def delay_syncs(self, prefix: Path, delay_seconds: int) -> None:
+        """`clear_errors` ends the delays that have begun too."""
+        self._rule_path.with_name("rule-syncs").symlink_to(f"{delay_seconds}{prefix}")
 
     def clear_errors(self) -> None:
         for path in self._rule_path.parent.glob("rule*"):

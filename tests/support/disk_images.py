@@ -10,7 +10,10 @@ from pathlib import Path
 
 from tests.support.cluster import Cluster
 from tests.support.command import Process, wait_until
+from tests.support.disks import flip_bit
 
+_FIBMAP = 1
+_BLOCK_BYTES = 4096
 _EXT4_IOC_SHUTDOWN = 0x8004587D
 _EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 # With these options, ext4 persists as little as possible without an fsync.
@@ -41,7 +44,15 @@ class DiskImages:
         self._cluster.kill_nodes(*nodes)
         for node in nodes:
             directory = self._cluster.get_data_directory(node)
-            command = ["mkfs.ext4", "-b", "4096", "-d", directory, directory.with_suffix(".img"), "256M"]
+            command = [
+                "mkfs.ext4",
+                "-b",
+                str(_BLOCK_BYTES),
+                "-d",
+                directory,
+                directory.with_suffix(".img"),
+                "256M",
+            ]
             subprocess.run(command, check=True, capture_output=True)
             self._mount_image(node)
 
@@ -68,6 +79,16 @@ class DiskImages:
         for node in nodes:
             self._unmount_image(node)
             self._mount_image(node)
+
+    def cache_wrong_block(self, node: str, path: Path, block_index: int) -> None:
+        """Flips a bit of `path` only in the page cache. `node` must not read meanwhile."""
+        image_path = self._cluster.get_data_directory(node).with_suffix(".img")
+        with path.open("rb", buffering=0) as file:
+            (disk_block,) = struct.unpack("I", fcntl.ioctl(file, _FIBMAP, struct.pack("I", block_index)))
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            flipped_bit = flip_bit(image_path, disk_block * _BLOCK_BYTES)
+            assert os.pread(file.fileno(), 1, block_index * _BLOCK_BYTES) == flipped_bit.damaged_byte
+            flip_bit(image_path, disk_block * _BLOCK_BYTES)
 
     def close(self) -> None:
         """The kernel unmounts the images once the last process has left the namespace."""
