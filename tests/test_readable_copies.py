@@ -1,12 +1,16 @@
 """A copy counts for `status`, repair, drain and removal only while it is known to be readable."""
 
+import contextlib
 import errno
+import signal
 import time
 
+import psutil
 import pytest
 
 from tests.support.command import EXIT_REFUSED, wait_until
 from tests.support.disk_errors import DiskErrors
+from tests.support.disk_images import DiskImages, can_mount_images
 from tests.support.disks import flip_bit
 
 NODE = "aggregator-0"
@@ -270,3 +274,44 @@ def test_damaged_metadata_files_are_fetched_again(start_cluster, workload, is_re
         timeout_seconds=30,
     )
     cluster.wait_until_healthy()
+
+
+def test_step_reads_its_base_again_after_a_wrong_read_in_the_page_cache(start_cluster, workload):
+    if not can_mount_images():
+        pytest.skip("needs mkfs.ext4, loop devices and the right to create a mount namespace")
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, coordinators=1, slices=4)
+    base = workload.run_round(cluster)
+    with contextlib.closing(DiskImages(cluster)) as images:
+        images.move_to_images(NODE)
+        images.start_nodes(NODE)
+        cluster.wait_until_healthy()
+        cluster.signal_node(NODE, signal.SIGSTOP)
+        wait_until(lambda: psutil.Process(cluster.get_pid(NODE)).status() == psutil.STATUS_STOPPED, "pause")
+        paths = list(images.get_mount_point(NODE).glob(f"sums/round-{base}-*"))
+        assert len(paths) == 4
+        for path in paths:
+            images.cache_wrong_block(NODE, path, 2)
+        cluster.signal_node(NODE, signal.SIGCONT)
+        cluster.wait_until_healthy()
+        rollback = cluster.run_command("model", "rollback", base, timeout_seconds=60).expect_success()
+        workload.check_output(cluster.fetch_round(rollback["round"]))
+
+
+@pytest.mark.parametrize("offset", [0, 4096], ids=["header", "content"])
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["scrub", "start"])
+def test_one_wrong_read_does_not_delete_the_last_copy(start_cluster, workload, offset, is_restarted):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold=False, aggregators=2, slices=1)
+    errors = DiskErrors(cluster, NODE)
+    (path,) = list_round_files(cluster, NODE)
+    cluster.wipe_disk("aggregator-1")
+    if is_restarted:
+        cluster.kill_nodes(NODE)
+    errors.corrupt_next_read(path, offset)
+    starts = cluster.spawn_nodes([NODE])
+    errors.wait_for_corrupt_read()
+    time.sleep(2)  # A deletion would follow within milliseconds.
+    assert path.exists()
+    for start in [*starts, *cluster.spawn_nodes(["aggregator-1"])]:
+        start.wait_for_exit().expect_success()
+    cluster.wait_until_healthy()
+    workload.check_output(cluster.fetch_round(1))

@@ -25,6 +25,8 @@ use crate::upload::dispatch::update_state;
 /// After each sum the scrubber rests this many times as long as it worked.
 const REST_FACTOR: u32 = 50;
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How often a file is read again, at most, to get the same damage twice in a row.
+const MAX_REPEATED_READ_COUNT: usize = 3;
 const MAX_LOST_KEY_COUNT: usize = 256;
 const CYCLE_PAUSE: Duration = Duration::from_secs(10);
 /// A start indexes the newest rounds of `sums/` until both limits are reached, which the leader's hot rounds never do.
@@ -36,9 +38,30 @@ fn record_unreadable_sum(state: &mut State, path: &Path, error: &io::Error) {
     state.has_unreadable_sum = true;
 }
 
+/// Repeats `read` while `result` is damage, until two reads in a row report the same. A disk can return wrong bytes of an
+/// intact file, which may be the last copy. If the reads keep differing, the file counts as unreadable and is not deleted.
+async fn confirm_damage<T, F: Future<Output = io::Result<T>>>(
+    mut result: io::Result<T>,
+    read: impl Fn() -> F,
+) -> io::Result<T> {
+    let describe_damage =
+        |result: &io::Result<T>| result.as_ref().err().filter(|error| is_damage(error)).map(io::Error::to_string);
+    for _ in 0..MAX_REPEATED_READ_COUNT {
+        let Some(damage) = describe_damage(&result) else { return result };
+        result = read().await;
+        if describe_damage(&result).is_none_or(|repeated| repeated == damage) {
+            return result;
+        }
+    }
+    Err(rustix::io::Errno::IO.into())
+}
+
 async fn read_sum_file(node: &Node, path: PathBuf) -> anyhow::Result<Option<StoredSum>> {
-    let file_path = path.clone();
-    match node.run_disk_operation(move |staging| SumReader::open(&file_path, true)?.read_header(staging)).await {
+    let read_header = || {
+        let path = path.clone();
+        node.run_disk_operation(move |staging| SumReader::open(&path, true)?.read_header(staging))
+    };
+    match confirm_damage(read_header().await, read_header).await {
         Ok(sum) => return Ok(Some(StoredSum::from_file(&node.directory, sum, path))),
         Err(error) if is_damage(&error) => {
             tracing::warn!(?path, %error, "deleting a damaged sum");
@@ -276,6 +299,7 @@ async fn find_sum_error(node: &Arc<Node>, stored: &StoredSum) -> io::Result<Opti
         tokio::time::sleep(READ_RETRY_DELAY).await;
         result = verify_sum(node, stored).await;
     }
+    let result = confirm_damage(result, || verify_sum(node, stored)).await;
     if result.is_ok() {
         node.state.lock().lost_keys.remove(&stored.sum.key);
     }
@@ -331,6 +355,8 @@ async fn verify_sum(node: &Node, stored: &StoredSum) -> io::Result<()> {
     let (path, sum) = (stored.get_path().to_owned(), stored.sum);
     let open_reader = move |staging: &mut _| {
         let reader = SumReader::open(&path, true)?;
+        // The page cache can keep the result of one wrong read, which a direct read does not see.
+        reader.evict_cached_pages();
         reader.read_header(staging)?;
         Ok(reader)
     };
@@ -346,8 +372,11 @@ async fn verify_sum(node: &Node, stored: &StoredSum) -> io::Result<()> {
         };
         (reader, hasher) = node.run_disk_operation(hash_chunk).await?;
     }
-    match hasher.finalize() == sum.digest {
-        true => Ok(()),
-        false => Err(io::Error::new(io::ErrorKind::InvalidData, "the content does not match its digest")),
+    match hasher.finalize() {
+        digest if digest == sum.digest => Ok(()),
+        digest => Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("the content has the digest {digest:?}, expected {:?}", sum.digest),
+        )),
     }
 }

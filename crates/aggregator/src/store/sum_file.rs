@@ -208,6 +208,13 @@ impl SumReader {
         self.file.read_exact_at(bytes, HEADER_BYTES + offset)
     }
 
+    /// Makes the next buffered reads of the file come from the disk.
+    pub fn evict_cached_pages(&self) {
+        if let Err(error) = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed) {
+            tracing::warn!(%error, "cannot evict a sum from the page cache");
+        }
+    }
+
     /// Fills `buffer` and returns true if that needs no disk access.
     pub fn try_read_cached(&self, buffer: &mut Buffer, offset: u64) -> bool {
         let (length, flags) = (buffer.get_bytes().len(), rustix::io::ReadWriteFlags::NOWAIT);
