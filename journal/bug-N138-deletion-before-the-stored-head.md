@@ -17,7 +17,7 @@ deleted can still be listed without that copy.
 **Two regressions of the first fix**, which an independent test, by a model, found. It deleted nothing before the latest commit was confirmed, so disks that all filled up
 during a round stayed full, even after `round delete`. And it reported the waiting result as used space, so `round open` gave a false `disk_full` beside one slow disk.
 Each has a test that fails with that version. A second version paused the fold instead, and one hung write of the metadata then stalled every round, which
-another such test found. The existing handling of a full disk has a timeout, and moves the slices. Only that test's script shows this case: a port of it also passed with the pause.
+another such test found. The existing handling of a full disk has a timeout, and moves the slices. `test_slices_leave_an_aggregator_whose_space_waits_for_its_head` covers that.
 
 **Rejected.** Holding the expiry back at the leader until it is confirmed: a new leader does not know the last confirmed set of kept rounds.
 
@@ -26,4 +26,4 @@ another such test found. The existing handling of a full disk has a timeout, and
 **Cost.** Space is freed one stored head later. Under `--keep-rounds 1`, if every disk is full at a commit, the round before it stays, and the commit is unconfirmed until the operator frees some space.
 
 On disks that hold only 2.6 rounds under `--keep-rounds 1`, an independent test, by a model, measured two more costs. With one aggregator's fsync of `metadata/` delayed by 1.5 s, rounds took 7 s
-instead of 1. With that fsync hung, and no room for its slices elsewhere, rounds aborted for lack of space while `status` was `healthy`. Both committed every round before this fix.
+instead of 1. With that fsync hung, and no room for its slices elsewhere, rounds aborted for lack of space while `status` was `healthy` ([N174](bug-N174-hung-metadata-write.md)). Both committed every round before this fix.

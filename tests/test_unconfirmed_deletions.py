@@ -1,9 +1,11 @@
 """Aggregators delete a result only once a restore of the coordinators would not keep its round."""
 
+import re
 import subprocess
 import time
 
 from tests.support.command import wait_until
+from tests.support.disk_errors import DiskErrors
 from tests.support.recovery import (
     fail_metadata_writes,
     read_head,
@@ -98,3 +100,39 @@ def test_round_opens_before_a_slow_aggregator_has_deleted_the_expired_result(sta
     for _ in range(4):
         round_number = workload.run_round(cluster)
     workload.check_output(cluster.fetch_round(round_number))
+
+
+def test_hung_write_of_the_metadata_marks_the_disk_as_failing(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=3)
+    errors = DiskErrors(cluster, "aggregator-0")
+    errors.delay_syncs(cluster.get_data_directory("aggregator-0") / "metadata", 3600)
+    workload.run_round(cluster)
+    status = wait_until(
+        cluster.get_status,
+        "failing disk",
+        lambda status: any(node["state"] == "disk_failing" for node in status.get("nodes", [])),
+        timeout_seconds=60,
+    )
+    assert [node["name"] for node in status["nodes"] if node["state"] == "disk_failing"] == ["aggregator-0"]
+    assert not status["healthy"]
+    errors.clear_errors()
+    cluster.wait_until_healthy()
+    workload.run_round(cluster)
+
+
+def test_slices_leave_an_aggregator_whose_space_waits_for_its_head(start_cluster, tmp_path):
+    """Each sync is too short to count as hung, and together they outlast the deadline."""
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=1_500_003)
+    options = {"coordinators": 1, "aggregators": 3, "slices": 3, "keep_rounds": 1}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    directory = cluster.get_data_directory("aggregator-0")
+    # This disk holds its share of two rounds, and not of three.
+    limit_line = f'disk_limit = "{int(2.3 * workload.update_bytes * 2 / 3)}B"\n'
+    config_path = directory.with_name("config.toml")
+    config_path.write_text(limit_line + re.sub(r"disk_limit = .*\n", "", config_path.read_text()))
+    errors = DiskErrors(cluster, "aggregator-0")
+    first_round = workload.run_round(cluster)
+    errors.delay_syncs(directory / "metadata", 17)
+    for _ in range(2):
+        workload.run_round(cluster, cutoff="30s", deadline="30s")
+    assert list(directory.glob(f"sums/round-{first_round}-*")), "the aggregator has stored the expiry"

@@ -33,6 +33,8 @@ use crate::upload::threads::UploadThreads;
 pub const DISK_FAILURE_DURATION: Duration = Duration::from_secs(10);
 /// An operation that takes this long marks the disk as failing, so that the slices move.
 const DISK_HANG_DURATION: Duration = Duration::from_secs(20);
+/// An operation's duration is counted in these steps, so that a pause of the process counts as one of them.
+const DISK_HANG_CHECK_INTERVAL: Duration = DISK_FAILURE_DURATION.checked_div(2).unwrap();
 /// How long a request may wait for an assignment that its sender has already seen the effect of.
 const ASSIGNMENT_LAG: Duration = Duration::from_secs(1);
 
@@ -181,14 +183,20 @@ impl Node {
         permits: &Arc<Semaphore>,
         operation: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let mut running = start_blocking(permits, operation).await?;
-        let mut duration = DISK_HANG_DURATION;
+        self.monitor_operation(start_blocking(permits, operation).await?).await
+    }
+
+    /// Waits for the blocking disk operation `running`, and marks the disk as failing while it hangs.
+    pub async fn monitor_operation<T>(&self, mut running: tokio::task::JoinHandle<io::Result<T>>) -> io::Result<T> {
+        let mut duration = Duration::ZERO;
         loop {
-            if let Ok(result) = tokio::time::timeout(duration, &mut running).await {
+            if let Ok(result) = tokio::time::timeout(DISK_HANG_CHECK_INTERVAL, &mut running).await {
                 return result?;
             }
-            self.record_disk_failure(&io::Error::new(io::ErrorKind::TimedOut, "a disk operation does not finish"));
-            duration = DISK_FAILURE_DURATION / 2;
+            duration += DISK_HANG_CHECK_INTERVAL;
+            if duration >= DISK_HANG_DURATION {
+                self.record_disk_failure(&io::Error::new(io::ErrorKind::TimedOut, "a disk operation does not finish"));
+            }
         }
     }
 

@@ -156,7 +156,7 @@ impl Mirror {
         operation: impl FnOnce(&MetadataFiles) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let files = self.files.clone();
-        spawn_blocking(move || operation(&files)).await?
+        self.node.monitor_operation(spawn_blocking(move || operation(&files))).await
     }
 
     /// Returns the records to store with `head`.
