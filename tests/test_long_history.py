@@ -1,5 +1,6 @@
 """Old rounds leave every node's memory, and can still be read, changed, repaired and drained."""
 
+import errno
 import shutil
 import subprocess
 import time
@@ -7,6 +8,7 @@ import time
 import pytest
 
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY, wait_until
+from tests.support.disk_errors import DiskErrors
 from tests.support.disks import flip_bit
 from tests.support.resources import get_resident_bytes
 from tests.support.workload import Workload
@@ -239,3 +241,23 @@ def test_memory_does_not_grow_with_kept_rounds(
     cluster.run_command("round", "open", base=aborted_round).expect_error(EXIT_USAGE, "not a committed round")
     cluster.close()
     shutil.rmtree(cluster.directory)
+
+
+def test_refused_deletions_are_repeated(cluster):
+    directory = cluster.get_data_directory("aggregator-0")
+    errors, log_path = DiskErrors(cluster, "aggregator-0"), directory.with_name("log")
+
+    def list_deleted_files():
+        return [*directory.glob("cold/*/1/*"), *directory.glob(f"sums/round-{ROUND_COUNT - 1}-*")]
+
+    wait_for_cold_copies(cluster, 1, 2)
+    errors.fail_deletions(directory, errno.EPERM)
+    for round_number, message in [
+        (ROUND_COUNT - 1, "cannot delete a file"),
+        (1, "cannot delete an old round"),
+    ]:
+        cluster.run_command("round", "delete", round_number).expect_success()
+        wait_until(lambda message=message: message in log_path.read_text(), "refused deletion")
+    assert {path.relative_to(directory).parts[0] for path in list_deleted_files()} == {"cold", "sums"}
+    errors.clear_errors()
+    wait_until(list_deleted_files, "deletion", lambda paths: not paths, timeout_seconds=60)

@@ -12,9 +12,10 @@ use shardfold_core::ids::{RoundId, RoundSet};
 
 use crate::node::Node;
 use crate::scrub::try_list_cold_sums;
-use crate::store::StoredSum;
+use crate::store::{StoredSum, retry_deletions};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const DELETION_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 pub async fn maintain_cold_store(node: Arc<Node>) {
     let mut assignments = node.assignment_signal.subscribe();
@@ -32,6 +33,17 @@ pub async fn maintain_cold_store(node: Arc<Node>) {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
         }
+    }
+}
+
+/// Repeats the deletions that the disk has refused, in `cold/` and elsewhere.
+pub async fn run_deletion_retries(node: Arc<Node>) {
+    loop {
+        tokio::time::sleep(DELETION_RETRY_INTERVAL).await;
+        if node.directory.cold.restore_undeleted_rounds() {
+            node.assignment_signal.send_replace(());
+        }
+        let _ = tokio::task::spawn_blocking(retry_deletions).await;
     }
 }
 

@@ -74,6 +74,7 @@ async fn run_node(config: AggregatorConfig, config_path: PathBuf) -> anyhow::Res
     tokio::spawn(cold::maintain_cold_store(node.clone()));
     tokio::spawn(resources::run_memory_checks(node.clone()));
     tokio::spawn(disk_probe::run_probes(node.clone()));
+    tokio::spawn(cold::run_deletion_retries(node.clone()));
     tokio::spawn(step::run_steps(node.clone()));
     tokio::spawn(scrub::run_scrubber(node.clone(), unverified_sums));
     tokio::spawn(scrub::serve_scrub_requests(node.clone(), scrub_requests));

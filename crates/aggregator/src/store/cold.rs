@@ -27,6 +27,8 @@ pub struct ColdStore {
     path: PathBuf,
     /// The rounds that have a directory.
     rounds: Mutex<RoundSet>,
+    /// The rounds whose last deletion has failed.
+    undeleted_rounds: Mutex<RoundSet>,
     /// The change of the used disk space since the start, plus the result of `measure_used_bytes`.
     used_bytes: AtomicI64,
     unreadable_paths: Mutex<HashSet<PathBuf>>,
@@ -79,7 +81,7 @@ impl ColdStore {
             }
         }
         let (rounds, unreadable_paths) = (Mutex::new(rounds), Mutex::new(unreadable_paths));
-        Ok(Self { path, rounds, used_bytes: AtomicI64::new(0), unreadable_paths })
+        Ok(Self { path, rounds, undeleted_rounds: Mutex::default(), used_bytes: AtomicI64::new(0), unreadable_paths })
     }
 
     /// Reads every round's directory. Call it once, before any change.
@@ -179,10 +181,18 @@ impl ColdStore {
         }
     }
 
-    /// After an error, the next start tries again.
+    /// Makes `get_rounds` return the rounds whose deletion has failed again. Returns whether there are any.
+    pub fn restore_undeleted_rounds(&self) -> bool {
+        let undeleted_rounds = std::mem::take(&mut *self.undeleted_rounds.lock());
+        *self.rounds.lock() |= &undeleted_rounds;
+        !undeleted_rounds.is_empty()
+    }
+
+    /// `get_rounds` omits `round` even after an error, so that the deletion of later rounds goes on.
     pub fn delete_round(self: &Arc<Self>, round: RoundId) -> io::Result<()> {
         self.rounds.lock().remove(round.0);
-        self.list_files(round)?.iter().try_for_each(|stored| self.delete_sum(stored))?;
+        let result = self.list_files(round).and_then(|sums| sums.iter().try_for_each(|stored| self.delete_sum(stored)));
+        result.inspect_err(|_| _ = self.undeleted_rounds.lock().insert(round.0))?;
         // A directory stays if it has another round, or a user's file.
         self.get_round_path(round).ancestors().take(2).for_each(|directory| _ = fs::remove_dir(directory));
         Ok(())

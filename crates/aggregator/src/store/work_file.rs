@@ -7,8 +7,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
+
 use super::DataDirectory;
 use super::charge::DiskCharge;
+
+/// Bounds the memory of `UNDELETED_PATHS`. The next start deletes the other files.
+const MAX_UNDELETED_COUNT: usize = 1024;
+/// The files whose deletion has failed.
+static UNDELETED_PATHS: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
 pub(super) fn open_direct(options: &mut OpenOptions, path: &Path) -> io::Result<File> {
     options.custom_flags(rustix::fs::OFlags::DIRECT.bits() as i32).open(path)
@@ -35,12 +42,29 @@ pub(super) fn delete_in_background(path: PathBuf, on_deleted: impl FnOnce() + Se
     });
 }
 
-/// Only logs an error, because a file with a corrupt inode can never be deleted.
+/// Leaves a failure to `retry_deletions`, because a file with a corrupt inode can never be deleted.
 pub fn delete_file(path: &Path) {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => tracing::warn!(?path, %error, "cannot delete a file"),
-        _ => {}
+    if let Err(error) = try_delete_file(path) {
+        tracing::warn!(?path, %error, "cannot delete a file");
+        record_undeleted_file(path.to_owned());
     }
+}
+
+fn try_delete_file(path: &Path) -> io::Result<()> {
+    fs::remove_file(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn record_undeleted_file(path: PathBuf) {
+    let mut paths = UNDELETED_PATHS.lock();
+    if paths.len() < MAX_UNDELETED_COUNT {
+        paths.push(path);
+    }
+}
+
+/// Deletes the files for which `delete_file` has failed.
+pub fn retry_deletions() {
+    let paths = std::mem::take(&mut *UNDELETED_PATHS.lock());
+    paths.into_iter().filter(|path| try_delete_file(path).is_err()).for_each(record_undeleted_file);
 }
 
 /// Returns the files of `directory` that have the name of a `WorkFile`. The rest may be a user's, and is never touched.
