@@ -38,5 +38,4 @@ under the cap, such as 5,000 invited sites of which 160 upload.
 
 **Cost.** That round took 118 s instead of 106, in one run each on a busy machine, and with the hashing of [K16](bug-K16-colliding-checksums.md).
 
-**Not covered.** A repair is not charged to its destination's memory. In a cluster of very unequal limits and tens of thousands of slices, a small aggregator could index
-more than it holds. No run has shown that.
+**Not covered.** The memory of repairs, which [N184](bug-N184-repairs-exceed-cap.md) bounds.

@@ -24,6 +24,11 @@ const FIXED_ROUND_MEMORY_BYTES: u64 = 11_000_000;
 /// The most of that for `count_common_bytes`, which stays allocated beside full block pools and readers' buffers.
 const FIXED_COMMON_MEMORY_BYTES: u64 = 4_000_000;
 
+/// The most sums that the hot and the listed cold rounds have for one slice, with their optimizer states.
+const MAX_SUMS_PER_SLICE: u64 = 32;
+/// Batches of rounds with few slices stay below this many sums. Their index takes about 13 MB.
+const MIN_SUM_LIMIT: u64 = 16_384;
+
 /// What a round keeps in every aggregator's memory, whichever slices that holds.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RoundSize {
@@ -80,6 +85,11 @@ pub fn compute_slice_limit(memory_limit_bytes: u64, size: RoundSize) -> usize {
     let remaining_bytes = (available_bytes + FIXED_ROUND_MEMORY_BYTES).saturating_sub(size.count_common_bytes());
     (available_bytes / SLICE_MEMORY_BYTES).min(remaining_bytes / (SLICE_MEMORY_BYTES + size.count_slice_site_bytes()))
         as usize
+}
+
+/// Returns how many indexed sums an aggregator may have before it gets no further repair. Its own slices stay below that.
+pub fn compute_sum_limit(memory_limit_bytes: u64) -> usize {
+    (compute_available_bytes(memory_limit_bytes) / SLICE_MEMORY_BYTES * MAX_SUMS_PER_SLICE).max(MIN_SUM_LIMIT) as usize
 }
 
 /// Fails unless the aggregator `name` holds the round's segments, step and sites, which it receives even if it has no slice.

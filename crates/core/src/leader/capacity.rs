@@ -15,7 +15,7 @@ use crate::failure_domain::get_failure_domain;
 use crate::ids::SliceIndex;
 use crate::protocol::control::RoundOptions;
 use crate::protocol::report::{FileSystem, SUM_FILE_OVERHEAD_BYTES};
-use crate::slice_memory::{RoundSize, check_round_size, check_slice_limits, compute_slice_limit};
+use crate::slice_memory::{RoundSize, check_round_size, check_slice_limits, compute_slice_limit, compute_sum_limit};
 
 /// The disk space that one slice takes in one round.
 #[derive(Clone)]
@@ -117,6 +117,10 @@ impl Aggregator {
     /// Returns how many slices it may own and replicate together. It is unlimited until a report has a memory limit.
     pub(super) fn get_slice_limit(&self, size: RoundSize) -> usize {
         self.get_memory_limit().map_or(usize::MAX, |bytes| compute_slice_limit(bytes, size))
+    }
+
+    pub(super) fn get_sum_limit(&self) -> usize {
+        self.get_memory_limit().map_or(usize::MAX, compute_sum_limit)
     }
 
     fn get_memory_limit(&self) -> Option<u64> {

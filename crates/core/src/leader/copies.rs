@@ -205,8 +205,12 @@ impl Planner<'_> {
                     }
                 };
                 // The slice limit is for the live round's slices, and a repair adds none.
-                let has_memory = matches!(purpose, Purpose::Repair { .. })
-                    || aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit(round_size);
+                let has_memory = match purpose {
+                    Purpose::LiveRound { .. } => {
+                        aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit(round_size)
+                    }
+                    Purpose::Repair { .. } => aggregator.sums.len() + order_count < aggregator.get_sum_limit(),
+                };
                 let has_space = free_bytes >= ordered_bytes && has_memory;
                 (Some(index) == preferred || has_space)
                     && self.can_receive(index, key, digest)

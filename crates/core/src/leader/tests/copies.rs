@@ -153,3 +153,21 @@ fn repair_during_a_round_that_fills_the_slice_limit() {
     let rounds: Vec<_> = harness.get_assignment(1).copies.iter().map(|order| order.sum.key.name.round).collect();
     assert_eq!(rounds, [RoundId(1)]);
 }
+
+#[test]
+fn order_no_repair_beyond_the_sums_that_the_memory_can_index() {
+    for (memory_limit_bytes, expected_count) in [(64_000_000, 3), (256_000_000, 8)] {
+        let mut harness = Harness::new(2, 2, 16_400);
+        harness.start_round(None);
+        let name = harness.fixture.build_chain()[0].name;
+        for script in &mut harness.scripts {
+            script.sums.extend((0..16_400).map(|slice| SumKey { name, slice: SliceIndex(slice) }));
+        }
+        harness.run_for(1000);
+        assert!(!harness.fixture.get_round().is_live());
+        harness.scripts[1].resources.memory_limit_bytes = memory_limit_bytes;
+        harness.scripts[1].sums.retain(|key| key.slice.0 < 16_381);
+        harness.run_for(1000);
+        assert_eq!(harness.get_assignment(1).copies.len(), expected_count);
+    }
+}
