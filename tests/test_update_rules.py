@@ -8,6 +8,7 @@ import pytest
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY, wait_until
 from tests.support.connections import create_tls_context, exchange_messages, get_node_address, open_connection
 from tests.support.monitor import fetch_metrics
+from tests.support.norm_limit import set_limit_on_full_disks, start_small_cluster
 from tests.support.optimizer import ExpectedRound
 from tests.support.reference import assert_same_bits
 
@@ -240,12 +241,16 @@ def test_norm_of_a_sum_from_before_a_restart_is_measured_again(start_cluster, tm
     assert submit.wait_for_exit().last_line.get("error") == ("dropped_bad_data" if max_norm == 2 else None)
 
 
-def test_norm_limit_that_is_set_during_the_uploads_keeps_earlier_offers(cluster, workload):
+@pytest.mark.parametrize("is_open", [False, True], ids=["closed", "open"])
+def test_norm_limit_that_is_set_during_the_uploads_keeps_earlier_offers(cluster, workload, is_open):
     round_number = cluster.open_round(pass_size=1)
-    submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(4))
+    sites = workload.sites[:-1] if is_open else workload.sites
+    submits = workload.start_submits(cluster, round_number, sites, max_rate=workload.get_rate(4))
     cluster.wait_for_offers(round_number, submits)
     submits[1].wait_for_bytes_sent(workload.update_bytes // 3)
     cluster.run_command("settings", "set", max_norm=1e-3).expect_success()
+    if is_open:
+        cluster.run_command("round", "decline", round_number, site=workload.sites[-1]).expect_success()
     workload.check_commit(cluster, round_number, submits)
 
 
@@ -270,3 +275,11 @@ def test_round_without_a_base_records_the_declared_one(start_cluster, workload):
     receipt_path = cluster.get_output_path(".json")
     cluster.run_command("receipt", "get", round_number, receipt_path, site=1).expect_success()
     assert cluster.run_command("receipt", "verify", receipt_path, site=1).expect_success()["base"] == 1
+
+
+def test_norm_limit_after_the_last_offer_needs_no_disk_space(start_cluster, tmp_path):
+    cluster, workload = start_small_cluster(start_cluster, tmp_path)
+    round_number = cluster.open_round([1, 2], cutoff="30s", deadline="60s")
+    submits = workload.start_submits(cluster, round_number, [1, 2])
+    set_limit_on_full_disks(cluster, round_number, 1)
+    workload.check_commit(cluster, round_number, submits)

@@ -51,6 +51,8 @@ pub(super) struct LiveState {
     pub step_inputs: Option<Acceptance>,
     /// As in `RoundAssignment`.
     pub is_norm_checked: bool,
+    /// No setting required the check at some time after the last offer. A later one applies to no offer of this round.
+    pub is_norm_check_waived: bool,
     /// From the last `NormCheck`. No checkpoint with this site is accepted, or supersedes an earlier one.
     pub unchecked_site: Option<SiteId>,
 }
@@ -84,6 +86,7 @@ impl LiveState {
             input_missing_since: None,
             step_inputs: load_step_inputs(state, round),
             is_norm_checked: false,
+            is_norm_check_waived: false,
             unchecked_site: None,
         }
     }
