@@ -49,13 +49,32 @@ alternating runs on four busy cores with AVX-512. A CPU-bound period grows with 
 A site also sends each aggregator 32 bytes for each slice of the model, again when that aggregator gets a further slice, and hashes each block that it reads for a mask.
 `plan`'s default `--thread-rate` fell from 950 to 700 MB/s, and its period of `production-slow` rose from 25.3 to 28.4 minutes. A site that has offered with 0.5.0 cannot resume with an earlier client.
 
+## Old clients and masked lanes (fixed under a setting)
+
+Two ways remained. A site offers without a content proof, as clients of 0.3.0 and 0.4.0 do. Or it resends other masked lanes with the same summary: five bytes
+cannot identify 16 sites' values.
+
+**Fix.** `settings set --require-content-proof true`, from feature version 6 on, closes both. The log refuses an offer without a proof. And the round runs as under
+[`--max-norm`](bug-K21-understated-norm.md), in which owners add only whole blocks, and compute the unaccepted sums again if the setting changes during the round.
+
+**Tests.** `test_required_content_proof_refuses_a_client_without_one`, the `proof` case of `test_no_pass_is_rebased_under_a_norm_limit`, and
+`request_no_lanes_once_a_content_proof_is_required`. `test_merge_keeps_the_settings_that_either_log_changed` covers `recover`.
+
+**Cost.** None by default. With the setting, that of `--max-norm`. A new log entry, request and stored setting.
+
+**Attempts to fix it by default.**
+
+| Attempt | Outcome |
+|---|---|
+| A keyed 24-bit multiply-shift tag for each lane of a summary, which then has 8 bytes instead of 5 | Built, and withdrawn. `plan --workload production-fast --replica --faults --no-compression --round-only` rose from 230 to 287 s, because the disk is the limit. Every cluster would pay that and gain nothing, since the same site can still offer without a proof |
+| A site that has once offered with a proof may not offer without one | Not built. A site that intends to cheat never offers with one, so the rule would refuse only an honest site that returns to an older client |
+| A resend may not replace accepted bytes | It does not apply. The colliding bytes can be the first that an aggregator sees |
+| The leader joins the aggregators' hashes of an offer without a proof | Not built. The digest chains the hashes of all slices, so that takes 59 MB of reports for 1,800 sites and 1,024 slices, and storing them with the sums. An old client also names no hash with its masked lanes |
+
 ## What is open
 
-Both cases need a site that cheats on purpose, and change only its own terms, within its offered magnitude. It could have offered those values. `verify` with the offered file fails.
+Without the setting, both ways work. A cheating site cannot be told from an honest one with an old client, and those must keep working after an upgrade.
 
-| Case | What a fix needs |
-|---|---|
-| An offer without a content proof. Clients of 0.3.0 and 0.4.0 must keep working, and cannot list their slices' hashes | A setting that refuses such offers. Or the leader joins the aggregators' hashes before an acceptance: 59 MB of reports for 1,800 sites and 1,024 slices, to be stored with the sums |
-| A modified client resends other masked lanes with the same summary. Five bytes cannot identify 16 sites' values, and the mask is unknown when the blocks arrive | A keyed tag for each lane: 8 bytes of summary instead of 5, on a disk that is already the limit. `--spool-policy all` and `--max-norm` send no masks |
-
-Neither was built. `seal_no_colliding_block_of_a_client_without_a_content_proof` and `seal_no_resent_lane_that_differs_in_one_bit` are their expected failures.
+What breaks is the promise that a result is the sequential sum of the updates that its record names: `verify` with the offered file fails, and the receipt names that file. The site
+changes only its own terms, within its offered magnitude, and could have offered those values. Readers still get one result, on two machines.
+`seal_no_colliding_block_of_a_client_without_a_content_proof` and `seal_no_resent_lane_that_differs_in_one_bit` are the expected failures.

@@ -104,11 +104,14 @@ def test_no_mask_is_computed_from_a_sum_that_one_site_dominates_by_its_values(
     assert explain_round(cluster, round_number)["masked_bytes"] == 0
 
 
-def test_no_pass_is_rebased_under_a_norm_limit(start_cluster, tmp_path):
-    """A site could send other values in its masked lanes than those that were measured."""
+@pytest.mark.parametrize(
+    "setting", [{"max_norm": 1000}, {"require_content_proof": "true"}], ids=["norm", "proof"]
+)
+def test_no_pass_is_rebased_under_a_norm_limit(start_cluster, tmp_path, setting):
+    """A site could send other values in its masked lanes than those that were measured or hashed."""
     workload = build_workload(tmp_path / "updates", heavy_site_count=PASS_SIZE)
     cluster = start_cluster(workload.model_path, workload.sites, site_timeout="5m")
-    cluster.run_command("settings", "set", max_norm=1000).expect_success()
+    cluster.run_command("settings", "set", **setting).expect_success()
     round_number, _, submits = upload_later_passes(cluster, workload)
     cluster.run_command("site", "revoke", LOST_SITE).expect_success()
     workload.check_commit(cluster, round_number, submits)

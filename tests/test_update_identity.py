@@ -66,6 +66,24 @@ def test_client_without_a_content_proof_cannot_resume_an_offer_with_one(start_cl
     cluster.submit_update(1, path, round_number).expect_success()
 
 
+def test_required_content_proof_refuses_a_client_without_one(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, binary=FAILPOINTS_BINARY)
+    settings = cluster.run_command("settings", "set", require_content_proof="true").expect_success()
+    assert settings["is_content_proof_required"]
+    round_number = cluster.open_round()
+    cluster.environment["FAILPOINTS"] = "client-omit-content-proof=return"
+    result = workload.start_submit(cluster, 1, round_number).wait_for_exit(60)
+    assert result.expect_error(EXIT_REFUSED, "site 1", "0.5.0")["error"] == "upgrade_required"
+    shown = cluster.show_round(round_number)
+    assert (shown["offered"], [refusal["site"] for refusal in shown["refused"]]) == ([], [1])
+
+    del cluster.environment["FAILPOINTS"]
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+    cluster.run_command("settings", "set", require_content_proof="false").expect_success()
+    cluster.environment["FAILPOINTS"] = "client-omit-content-proof=return"
+    workload.run_round(cluster)
+
+
 def test_two_sums_under_one_name_abort_the_round(start_cluster, tmp_path):
     """The site makes the offer of a client before 0.5.0, whose bytes are checked only by their checksum."""
     update, update_path = np.ones(1024, np.float32), tmp_path / "update.npy"

@@ -105,6 +105,11 @@ impl Client {
         self.call_for_done(Request::SetUpdateLimit { statistic, limit: limit.map(Constant) }).await
     }
 
+    /// If `is_required`, the cluster refuses the offers of clients before 0.5.0, and asks for no masked lanes.
+    pub async fn set_content_proof(&self, is_required: bool) -> Result<()> {
+        self.call_for_done(Request::SetContentProof { is_required }).await
+    }
+
     pub async fn add_sites(&self, sites: Vec<NewSite>) -> Result<()> {
         self.call_for_done(Request::AddSites(sites)).await
     }

@@ -55,6 +55,9 @@ pub struct ClusterSettings {
     /// An offer with a larger absolute value is refused.
     #[serde(default)]
     pub max_magnitude: Option<Constant>,
+    /// An offer without a content proof is refused, and no pass is rebased.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_content_proof_required: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -328,7 +328,7 @@ fn use_no_summary_of_a_block_that_only_has_the_offered_checksum() {
     assert!(progress.resent_bytes > progress.masked_bytes, "no whole block was resent");
 }
 
-/// Known issue K16.
+/// Known issue K16. `ClusterSettings::is_content_proof_required` refuses such a client.
 #[test]
 #[should_panic(expected = "another result was sealed")]
 fn seal_no_colliding_block_of_a_client_without_a_content_proof() {
@@ -343,4 +343,17 @@ fn seal_no_colliding_block_of_a_client_without_a_content_proof() {
 #[should_panic(expected = "another result was sealed")]
 fn seal_no_resent_lane_that_differs_in_one_bit() {
     (0..8 * BLOCK_BYTES).for_each(|bit| run_rebased_round(Some(Corruption::PackedBit(bit))).assert_no_other_result());
+}
+
+/// `ClusterSettings::is_content_proof_required` sets `is_norm_checked`, here after the second pass was summarized.
+#[test]
+fn request_no_lanes_once_a_content_proof_is_required() {
+    let mut driver = Driver::new(SpoolPolicy::None, Some(Corruption::PackedBit(0)));
+    driver.run_groups(0);
+    assert!(!driver.spool.is_empty());
+    driver.assignment.is_norm_checked = true;
+    driver.run_groups(2);
+    driver.corruption = None;
+    driver.assert_recovered();
+    assert_eq!(driver.masked_reply_count, 0);
 }

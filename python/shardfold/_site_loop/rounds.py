@@ -10,7 +10,13 @@ from shardfold.errors import RefusedError, build_argument_error
 from shardfold.views import RoundView
 
 # After these refusals, a site can offer again in the same round.
-REPEATABLE_REFUSALS = ("stale_base", "weight_limit", "value_limit", "update_kind_mismatch")
+REPEATABLE_REFUSALS = (
+    "stale_base",
+    "weight_limit",
+    "value_limit",
+    "update_kind_mismatch",
+    "upgrade_required",
+)
 
 
 def is_live(view: RoundView) -> bool:

@@ -33,6 +33,9 @@ pub enum Command {
         statistic: Statistic,
         limit: Option<Constant>,
     },
+    SetContentProof {
+        is_required: bool,
+    },
     SetSchedule(Option<Schedule>),
     ChangeArchive {
         destination: ArchiveDestination,

@@ -252,6 +252,7 @@ impl ClusterState {
             Command::Genesis(genesis) => self.apply_genesis(genesis),
             Command::SetSettings { site_timeout_ms, keep_rounds } => self.set_settings(site_timeout_ms, keep_rounds)?,
             Command::SetUpdateLimit { statistic, limit } => self.set_update_limit(statistic, limit)?,
+            Command::SetContentProof { is_required } => self.settings.is_content_proof_required = is_required,
             Command::ChangeArchive { destination, change } => self.change_archive(destination, change)?,
             Command::SetSchedule(schedule) => self.set_schedule(schedule)?,
             Command::AddSites(sites) => self.add_sites(sites)?,

@@ -208,12 +208,16 @@ impl Round {
         }
     }
 
-    /// A site that was refused for its base, kind, weight or values can correct that and offer again.
+    /// A site that was refused for its base, kind, weight, values or release can correct that and offer again.
     fn get_final_refusal(&self, site: SiteId) -> Option<&Error> {
         self.refusals.get(&site).filter(|error| {
             !matches!(
                 error.code,
-                ErrorCode::StaleBase | ErrorCode::UpdateKindMismatch | ErrorCode::WeightLimit | ErrorCode::ValueLimit
+                ErrorCode::StaleBase
+                    | ErrorCode::UpdateKindMismatch
+                    | ErrorCode::WeightLimit
+                    | ErrorCode::ValueLimit
+                    | ErrorCode::UpgradeRequired
             )
         })
     }

@@ -18,6 +18,7 @@ pub(super) enum Setting<'a> {
     SiteTimeout,
     KeepRounds,
     UpdateLimit(Statistic),
+    ContentProof,
     Schedule,
     Gateway,
     Caches,
@@ -35,6 +36,7 @@ impl Setting<'_> {
             Self::KeepRounds => "keep_rounds".into(),
             Self::UpdateLimit(Statistic::Norm) => "max_norm".into(),
             Self::UpdateLimit(Statistic::MaxMagnitude) => "max_magnitude".into(),
+            Self::ContentProof => "content_proof".into(),
             Self::Schedule => "schedule".into(),
             Self::Gateway => "gateway".into(),
             Self::Caches => "caches".into(),
@@ -53,6 +55,7 @@ impl Command {
                 site_timeout.into_iter().chain(keep_rounds.map(|_| Setting::KeepRounds)).collect()
             }
             Self::SetUpdateLimit { statistic, .. } => vec![Setting::UpdateLimit(*statistic)],
+            Self::SetContentProof { .. } => vec![Setting::ContentProof],
             Self::SetSchedule(_) => vec![Setting::Schedule],
             Self::ChangeAccess { change: AccessChange::SetGateway { .. }, .. } => vec![Setting::Gateway],
             Self::ChangeAccess { change: AccessChange::AddCache { .. } | AccessChange::RemoveCache { .. }, .. } => {
@@ -82,6 +85,7 @@ impl ActionRecord {
             "set_update_limit" => {
                 Vec::from_iter(Statistic::deserialize(&parameters["statistic"]).map(Setting::UpdateLimit))
             }
+            "set_content_proof" => vec![Setting::ContentProof],
             "set_schedule" => vec![Setting::Schedule],
             "set_gateway" => vec![Setting::Gateway],
             "add_cache" | "remove_cache" => vec![Setting::Caches],
@@ -257,6 +261,7 @@ mod tests {
         for command in [
             Command::SetSettings { site_timeout_ms: Some(1), keep_rounds: None },
             Command::SetUpdateLimit { statistic: Statistic::MaxMagnitude, limit: None },
+            Command::SetContentProof { is_required: true },
             Command::SetSchedule(None),
             change_access(AccessChange::SetGateway { address: None }),
             change_access(AccessChange::AddCache { url: String::new() }),

@@ -38,6 +38,7 @@ pub struct OfferLimits {
     max_magnitude: Option<Constant>,
     /// `max_norm`, because no value exceeds the norm. Aggregators check only the magnitude.
     implied_max_magnitude: Option<Constant>,
+    is_content_proof_required: bool,
 }
 
 impl OfferLimits {
@@ -47,6 +48,12 @@ impl OfferLimits {
     }
 
     pub fn check_offer(&self, site: SiteId, offer: Offer) -> Result<()> {
+        if self.is_content_proof_required && !offer.has_content_proof {
+            let message = format!(
+                "the cluster requires a content proof, and the offer of site {site} has none; submit with release 0.5.0 or later"
+            );
+            return Err(Error::new(ErrorCode::UpgradeRequired, message));
+        }
         if let Some(limit) = self.max_weight.filter(|&limit| offer.weight > limit) {
             let message = format!("weight {} is above max_weight {limit} of site {site}", offer.weight);
             return Err(Error::new(ErrorCode::WeightLimit, message));
@@ -155,7 +162,11 @@ impl ClusterState {
     pub(super) fn get_offer_limits(&self, site: SiteId) -> Result<OfferLimits> {
         let (max_norm, max_magnitude) = (self.settings.max_norm, self.settings.max_magnitude);
         let implied_max_magnitude = max_norm.filter(|_| self.has_feature_version(FeatureVersion::V4));
-        Ok(OfferLimits { max_weight: self.get_site(site)?.max_weight, max_norm, max_magnitude, implied_max_magnitude })
+        // A recovery can bring the setting into a log of an earlier feature version.
+        let is_content_proof_required =
+            self.settings.is_content_proof_required && self.has_feature_version(FeatureVersion::V6);
+        let max_weight = self.get_site(site)?.max_weight;
+        Ok(OfferLimits { max_weight, max_norm, max_magnitude, implied_max_magnitude, is_content_proof_required })
     }
 
     /// Returns `UpdateRules::stale_bases` for a round with `base`. The list ends where `load_round` finds no ancestor.

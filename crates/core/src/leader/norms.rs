@@ -19,9 +19,10 @@ pub(super) struct NormCheck {
     pub drops: Vec<(SiteId, Error)>,
 }
 
-/// Aggregators below feature version 5 measure nothing.
+/// A required content proof needs the check too, because it makes aggregators add only whole blocks: no hash covers masked
+/// lanes. Aggregators below feature version 5 measure nothing.
 pub(super) fn is_check_needed(state: &ClusterState, round: &Round) -> bool {
-    state.settings.max_norm.is_some()
+    (state.settings.max_norm.is_some() || state.settings.is_content_proof_required)
         && round.shape.kind == RoundKind::Average
         && state.has_feature_version(FeatureVersion::V5)
 }

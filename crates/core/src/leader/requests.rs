@@ -334,6 +334,7 @@ impl Leader {
                 propose(Command::SetSettings { site_timeout_ms, keep_rounds })
             }
             &Request::SetUpdateLimit { statistic, limit } => propose(Command::SetUpdateLimit { statistic, limit }),
+            &Request::SetContentProof { is_required } => propose(Command::SetContentProof { is_required }),
             Request::AddSites(sites) => propose(Command::AddSites(sites.clone())),
             &Request::SetMaxWeight { site, max_weight } => propose(Command::SetMaxWeight { site, max_weight }),
             &Request::RevokeSite { site } => propose(Command::RevokeSite { site }),

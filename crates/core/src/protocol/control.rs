@@ -123,6 +123,8 @@ pub enum Request {
     },
     /// `None` removes the limit. Replies `Done`.
     SetUpdateLimit { statistic: Statistic, limit: Option<Constant> },
+    /// Replies `Done`.
+    SetContentProof { is_required: bool },
     /// Adds the sites that are new and restores the revoked ones. Replies `Done`.
     AddSites(Vec<NewSite>),
     /// Replies `Done`.
@@ -187,6 +189,7 @@ impl Request {
                 | Self::SetSchedule(_)
                 | Self::SetSettings { .. }
                 | Self::SetUpdateLimit { .. }
+                | Self::SetContentProof { .. }
                 | Self::AddSites(_)
                 | Self::SetMaxWeight { .. }
                 | Self::RevokeSite { .. }

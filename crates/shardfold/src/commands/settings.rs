@@ -30,6 +30,9 @@ pub enum SettingsCommand {
         /// Refuse an update that has an absolute value above this
         #[arg(long, value_parser = parse_limit, value_name = "X|none")]
         max_magnitude: Option<Limit>,
+        /// Check every added value against its offer: refuse clients before 0.5.0, and resend only whole blocks
+        #[arg(long, value_name = "true|false", hide_possible_values = true)]
+        require_content_proof: Option<bool>,
     },
 }
 
@@ -57,7 +60,12 @@ fn parse_limit(text: &str) -> Result<Limit, &'static str> {
 
 pub async fn run_settings_command(command: SettingsCommand, context: &Context) -> CommandResult {
     let client = context.create_client()?;
-    if let SettingsCommand::Set { site_timeout, keep_rounds, max_norm, max_magnitude } = command {
+    if let SettingsCommand::Set { site_timeout, keep_rounds, max_norm, max_magnitude, require_content_proof } = command
+    {
+        // It comes first, so that a cluster that is not upgraded yet refuses the whole command.
+        if let Some(is_required) = require_content_proof {
+            client.set_content_proof(is_required).await?;
+        }
         let site_timeout_ms = site_timeout.map(|timeout| timeout.as_millis() as u64);
         if site_timeout.is_some() || keep_rounds.is_some() {
             client.set_settings(site_timeout_ms, keep_rounds.map(|retention| retention.0)).await?;
@@ -78,5 +86,6 @@ pub fn format_settings(settings: &ClusterSettings) -> String {
         .into_iter()
         .filter_map(|(name, limit)| Some(format!(", max {name} {:?}", limit?.0)))
         .collect();
-    format!("Settings: site timeout {}, kept rounds: {kept}{limits}", format_millis(settings.site_timeout_ms))
+    let proof = if settings.is_content_proof_required { ", content proof required" } else { "" };
+    format!("Settings: site timeout {}, kept rounds: {kept}{limits}{proof}", format_millis(settings.site_timeout_ms))
 }
