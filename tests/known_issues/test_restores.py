@@ -1,7 +1,5 @@
 """What a restore of the coordinators can still lose."""
 
-import time
-
 from tests.support.command import wait_until
 from tests.support.disks import restore_disk, save_disk
 from tests.support.known_bugs import check_promise, known_bug
@@ -12,9 +10,7 @@ from tests.support.recovery import (
     restore_block_snapshots,
     restore_coordinators,
     save_coordinators,
-    wait_for_stored_heads,
 )
-from tests.test_backup import create_backup, restore_backup
 
 
 @known_bug("K25", "the earlier disk of a replaced aggregator confirms snapshots")
@@ -75,31 +71,3 @@ def test_restore_keeps_the_number_of_a_round_that_no_aggregator_has_stored(clust
     )
     with check_promise():
         assert shown.last_line["state"] == "aborted"
-
-
-@known_bug("N172", "a backup's unconfirmed commit replaces the abort that the sites were told")
-def test_restore_of_an_unconfirmed_commit_changes_no_outcome(start_cluster, workload):
-    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=2)
-    aggregators, (coordinator,) = cluster.list_nodes("aggregator"), cluster.list_nodes("coordinator")
-
-    def restore_and_recover(backup_path):
-        cluster.kill_nodes(coordinator)
-        restore_backup(cluster, backup_path, coordinator, "--replace").expect_success()
-        cluster.spawn_nodes([coordinator])
-        recover_after_all_reports(cluster)
-
-    older_path, round_number = create_backup(cluster), cluster.open_round(workload.sites)
-    wait_for_stored_heads(cluster, aggregators, round_number, False)
-    with fail_metadata_writes(cluster, aggregators):
-        workload.start_submits(cluster, round_number)
-        log_path = cluster.get_data_directory(coordinator).with_name("log")
-        wait_until(lambda: f"round {round_number} committed" in log_path.read_text(), "commit")
-        newer_path = create_backup(cluster)
-        cluster.kill_nodes(coordinator)
-        time.sleep(2)  # A write that has all its parts must fail before the fault ends.
-    restore_and_recover(older_path)
-    assert cluster.show_round(round_number)["state"] == "aborted"
-    restore_and_recover(newer_path)
-    state = cluster.show_round(round_number)["state"]
-    with check_promise():
-        assert state == "aborted"

@@ -168,6 +168,17 @@ impl Confirmations {
         if heads.timeline == timeline { heads.last_ended_round } else { RoundId::default() }
     }
 
+    /// Returns the last head that a write quorum has reported to this coordinator.
+    pub fn get_quorum_position(&self) -> Position {
+        let heads = self.0.borrow();
+        Position { timeline: heads.timeline, version: heads.quorum_version }
+    }
+
+    pub fn is_stored(&self, head: Position) -> bool {
+        let stored = self.get_quorum_position();
+        stored.timeline == head.timeline && stored.version >= head.version
+    }
+
     /// A new leader may hear from no write quorum, and sites must still learn of the round before its cutoff.
     fn is_opening_stored(&self, timeline: TimelineId, round: RoundId) -> bool {
         let heads = self.0.borrow();

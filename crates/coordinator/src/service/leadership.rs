@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::aggregator_calls::fetch_clock_sample;
+use super::backups::BackupStates;
 use super::connections::ConnectionTable;
 use super::history_reader::HistoryReader;
 use crate::clock::{ClockSample, get_boot_time, get_wall_time};
@@ -70,6 +71,7 @@ pub struct Leadership {
     history_reader: HistoryReader,
     /// The last result of `Leader::list_needed_cold_rounds`.
     needed_rounds: watch::Sender<BTreeSet<RoundId>>,
+    pub backup_states: BackupStates,
     ended: CancellationToken,
 }
 
@@ -114,6 +116,7 @@ impl Leadership {
             read_added: Notify::new(),
             history_reader: HistoryReader::default(),
             needed_rounds: Default::default(),
+            backup_states: BackupStates::default(),
             ended: CancellationToken::new(),
         })
     }

@@ -13,6 +13,7 @@ use shardfold_core::protocol::metadata::{MetadataChunk, MetadataPart, Position, 
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
+use super::backups::BackupStates;
 use super::confirmations::Confirmations;
 use super::history_reader::HistoryReader;
 use super::record_holders::RecordHolders;
@@ -69,9 +70,9 @@ fn authorize_reader(state: &ClusterState, node: &str) -> Result<String> {
 
 impl Mirrors {
     /// Returns `None` for a request that is not about the metadata.
-    pub async fn handle_request(&self, raft_node: &RaftNode, node: &str, request: &Request) -> Option<Response> {
+    pub async fn handle_request(&self, raft_node: &RaftNode, backup_states: &BackupStates, node: &str, request: &Request) -> Option<Response> {
         let result = match request {
-            Request::PollMetadata(report) => self.handle_poll(raft_node, node, report).await,
+            Request::PollMetadata(report) => self.handle_poll(raft_node, backup_states, node, report).await,
             &Request::ReadMetadata { part, position, offset } => {
                 self.read_chunk(raft_node, node, part, position, offset).await
             }
@@ -87,7 +88,7 @@ impl Mirrors {
         Some(result.unwrap_or_else(Response::Error))
     }
 
-    async fn handle_poll(&self, raft_node: &RaftNode, node: &str, report: &PositionReport) -> Result<Response> {
+    async fn handle_poll(&self, raft_node: &RaftNode, backup_states: &BackupStates, node: &str, report: &PositionReport) -> Result<Response> {
         check_position_report(raft_node, node, report).await?;
         self.record_holders.record_report(node, report);
         let machine = &raft_node.storage.machine;
@@ -95,6 +96,7 @@ impl Mirrors {
         let current = machine.read_state().get_head_position();
         if let Some(head) = &report.stored {
             self.confirmations.record_head(&machine.read_state(), node, head);
+            backup_states.update_copies(machine, &self.confirmations);
         } else if machine.read_state().is_joining(node) {
             // It must not confirm its own addition, because restored coordinators would not wait for it.
             self.confirmations.confirm_head(current).await?;
@@ -104,6 +106,7 @@ impl Mirrors {
         {
             let _ = timeout(Duration::from_millis(LONG_POLL_MS), changes.changed()).await;
         }
+        backup_states.update_copies(machine, &self.confirmations);
         let state = machine.read_state();
         let mut head = state.build_metadata_head(authorize_reader(&state, node)?);
         head.last_confirmed_round = self.confirmations.get_last_ended_round(head.position.timeline);

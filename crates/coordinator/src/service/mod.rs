@@ -1,6 +1,7 @@
 //! The control service: answers sites, operators and aggregators as the leader, or redirects them.
 
 mod aggregator_calls;
+mod backups;
 mod confirmations;
 mod connections;
 mod history_reader;
@@ -37,7 +38,7 @@ use shardfold_transport::receipt::sign_inclusion;
 use crate::clock::get_boot_time;
 use crate::consensus::{ClientKind, PeerClient, PeerRequest, RaftNode};
 use crate::monitor::Metrics;
-use crate::storage::build_backup_record;
+use crate::storage::build_rows_record;
 use crate::types::Raft;
 
 /// A relayed poll occupies one of the follower's shared connections, so it is held only for this long.
@@ -189,7 +190,7 @@ impl Service {
     ) -> Response {
         // Boxed, so that the tasks of site connections do not reserve the memory of this future.
         if let Some(Identity::Aggregator(node)) = identity
-            && let Some(response) = Box::pin(self.mirrors.handle_request(&self.get_raft_node(), node, request)).await
+            && let Some(response) = Box::pin(self.mirrors.handle_request(&self.get_raft_node(), &leadership.backup_states, node, request)).await
         {
             return response;
         }
@@ -220,7 +221,12 @@ impl Service {
             }
             Some(Step::Respond(Response::Done)) if let Request::ReadBackup(cursor) = *request => {
                 let machine = self.get_raft_node().storage.machine.clone();
-                let record = tokio::task::spawn_blocking(move || build_backup_record(&machine, cursor)).await;
+                let record = match cursor {
+                    Some(after) => tokio::task::spawn_blocking(move || build_rows_record(&machine, after)).await,
+                    None => {
+                        Box::pin(leadership.backup_states.build_first_record(machine, &self.mirrors.confirmations)).await
+                    }
+                };
                 record.map_or(Response::NotLeader(None), Response::BackupRecord)
             }
             Some(Step::Respond(response)) => response,

@@ -18,6 +18,10 @@ use super::restore_check::{format_silent_names, has_begun_timeline, propose_comm
 use crate::clock::get_wall_time;
 use crate::consensus::{Continuity, RaftNode};
 
+const DISCARDED_CHANGES_MESSAGE: &str = "the restored copy has unconfirmed changes that an earlier restore has discarded; \
+     restore the copy that was used then, an older one, or one made since, and repeat the command. With \
+     --discard-unrecoverable those changes take effect, which can commit an aborted round, delete rounds and revoke operators";
+
 /// What the leader has learned since its election.
 pub struct Findings {
     pub reports: PositionReports,
@@ -78,6 +82,9 @@ pub async fn recover_state(
         // A concurrent request has ended the check. The aggregators have moved on since `reports`.
         if has_begun_timeline(&state, timeline) {
             return Ok(());
+        }
+        if reports.has_discarded_changes(&state, &lost_logs) && !options.discard_unrecoverable {
+            return Err(Error::new(ErrorCode::Conflict, DISCARDED_CHANGES_MESSAGE));
         }
         let silent = reports.list_silent_aggregators(&state, &lost_logs);
         if !silent.is_empty() && !options.skip_silent {

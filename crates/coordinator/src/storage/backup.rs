@@ -40,21 +40,23 @@ struct StateVersion {
     feature_version: FeatureVersion,
 }
 
-/// Returns the snapshot, or else the rows after `cursor`. It blocks.
-pub fn build_backup_record(machine: &StateMachine, cursor: Option<BackupCursor>) -> BackupRecord {
+/// Returns the first record, for a state that `machine` has had. A restore ignores the later rows. It blocks.
+pub fn build_snapshot_record(machine: &StateMachine, applied: &Applied) -> BackupRecord {
+    // If this disk misses a restore, only the `Lineage` of its snapshot shows that its rows are of another log.
+    let current = machine.prepare_snapshot();
+    machine.store_snapshot(Snapshot { snapshot: encode_record(&current).into(), meta: current.meta });
+    BackupRecord { bytes: encode_record(applied).into(), next: Some(BackupCursor::default()) }
+}
+
+/// Returns the rows that follow `after`. It blocks.
+pub fn build_rows_record(machine: &StateMachine, after: BackupCursor) -> BackupRecord {
     // The leader may have changed since the snapshot was read, so each call writes the buffered rows.
-    let applied = machine.prepare_snapshot();
-    let Some(after) = cursor else {
-        // If this disk misses a restore, only the `Lineage` of its snapshot shows that those rows are of another log.
-        let bytes = encode_record(&applied);
-        machine.store_snapshot(Snapshot { meta: applied.meta, snapshot: bytes.as_slice().into() });
-        return BackupRecord { bytes: bytes.into(), next: Some(BackupCursor::default()) };
-    };
+    machine.prepare_snapshot();
     let rows = machine.get_history().read_rows(after, BATCH_BYTES);
     BackupRecord { bytes: encode_record(&rows).into(), next: rows.last().map(|row| row.key) }
 }
 
-/// `snapshot` is the first result of `build_backup_record`, which the caller writes next.
+/// `snapshot` is the result of `build_snapshot_record`, which the caller writes next.
 pub fn write_backup_header(file: &mut impl Write, ca_certificate: &str, snapshot: &[u8]) -> io::Result<()> {
     let SnapshotVersion { state } = decode_record(snapshot).map_err(io::Error::other)?;
     file.write_all(if state.feature_version < FeatureVersion::V5 { MAGIC_BEFORE_V5 } else { MAGIC })?;

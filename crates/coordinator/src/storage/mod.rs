@@ -17,7 +17,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-pub use backup::{build_backup_record, restore_backup, write_backup_header, write_backup_record};
+pub use backup::{build_rows_record, build_snapshot_record, restore_backup, write_backup_header, write_backup_record};
 use database::{Change, Database, Header};
 pub use history::{HistoryFile, HistoryRow};
 pub use log_store::LogStore;
@@ -28,8 +28,7 @@ use shardfold_core::cluster::{ClusterState, Command};
 use shardfold_core::gate::{Report, Voters};
 use shardfold_core::ids::{NodeName, Version};
 use shardfold_core::settings::{Genesis, NodeRole};
-use state_machine::Applied;
-pub use state_machine::StateMachine;
+pub use state_machine::{Applied, StateMachine};
 
 use crate::types::{self, LogId, Member, Membership, NO_RAFT_ID, RaftId, SnapshotMeta, StoredMembership, Vote};
 

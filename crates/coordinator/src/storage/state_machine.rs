@@ -25,7 +25,7 @@ const TYPICAL_ENTRY_BYTES: u64 = 256;
 
 /// The state and the last entry that it reflects. A snapshot is this value as one record.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Applied {
+pub struct Applied {
     pub meta: SnapshotMeta,
     pub state: ClusterState,
     /// The snapshot needs the history file's records up to this version.
@@ -135,10 +135,15 @@ impl StateMachine {
         self.0.snapshot.lock().as_ref().map(|snapshot| snapshot.meta.clone()).unwrap_or_default()
     }
 
-    /// Returns the current state, once the history file has the records that it needs. It blocks.
-    pub(super) fn prepare_snapshot(&self) -> Applied {
+    pub fn clone_applied(&self) -> Applied {
         let mut applied = self.0.applied.read().clone();
         applied.history_version = applied.state.get_version();
+        applied
+    }
+
+    /// Returns the current state, once the history file has the records that it needs. It blocks.
+    pub(super) fn prepare_snapshot(&self) -> Applied {
+        let applied = self.clone_applied();
         self.0.history.flush_buffer(applied.history_version);
         applied
     }

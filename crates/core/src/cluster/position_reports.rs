@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{ClusterState, Configuration};
+use super::{ClusterState, Configuration, FeatureVersion};
 use crate::failure_domain::has_independent_pair;
 use crate::ids::{NodeName, TimelineId, Version};
 use crate::protocol::metadata::{MetadataHead, PositionReport};
@@ -105,6 +105,24 @@ impl PositionReports {
         silent.retain(|spec| state.nodes[&spec.name].registration.is_some() || !self.has_empty_disk(&spec.name));
         let reporting = state.iterate_registered_aggregators().filter(|spec| !silent.contains(spec));
         has_independent_pair(reporting) && !has_independent_pair(silent)
+    }
+
+    /// Returns whether the suspended `state` has changes that were never confirmed, and whether each of `lost_logs` has
+    /// served without them. A merge would let them override what that log has confirmed.
+    ///
+    /// Such a log has begun a timeline of its own, and neither log has skipped an aggregator since they diverged. So a
+    /// member of each write quorum had reported to it, and none had those changes.
+    pub fn has_discarded_changes(&self, state: &ClusterState, lost_logs: &[(MetadataHead, Configuration)]) -> bool {
+        let has_discarded = |(_, log): &(MetadataHead, Configuration)| {
+            let (own, other) = (&state.timelines, &log.timelines);
+            let mut positions = self.heads.values().flatten().map(|head| head.position);
+            own.has_forked_from(other)
+                && !own.is_known(other.current)
+                && own.skipped_log.has_same_skips(&other.skipped_log)
+                && !positions.any(|position| state.has_reached(position) && !log.has_reached(position))
+        };
+        // Earlier releases confirmed changes without a write quorum.
+        state.has_feature_version(FeatureVersion::V5) && !lost_logs.is_empty() && lost_logs.iter().all(has_discarded)
     }
 
     /// Returns the heads that `state` has not reached. Each precedes those that its log has reached.

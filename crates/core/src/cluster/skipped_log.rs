@@ -37,6 +37,11 @@ impl SkippedLog {
         (!self.aggregators.is_empty()).then_some(self.last_round)
     }
 
+    /// Each recovery that skips an aggregator raises `last_round`.
+    pub fn has_same_skips(&self, other: &Self) -> bool {
+        self.last_round == other.last_round
+    }
+
     pub fn merge_rounds(&mut self, other: &Self) {
         self.last_round = self.last_round.max(other.last_round);
         self.first_rounds |= &other.first_rounds;
