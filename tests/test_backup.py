@@ -279,6 +279,35 @@ def test_change_beyond_the_stored_head_has_both_its_effect_and_its_record_or_a_g
     }[earlier_file]
 
 
+def test_round_action_between_the_stored_head_and_configuration_has_no_record(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=2)
+    snapshots, aggregators = save_coordinators(cluster), cluster.list_nodes("aggregator")
+    publish_rounds(cluster, workload.model_path, 2)
+
+    def run_stored_command(*arguments):
+        cluster.run_command(*arguments).expect_success()
+        for node in aggregators:
+            wait_for_stored_actions(cluster, node)
+
+    run_stored_command("round", "pin", 1)
+    paths = [cluster.get_data_directory(node) / "metadata/head" for node in aggregators]
+    heads = {path: path.read_bytes() for path in paths}
+    run_stored_command("round", "pin", 2)
+    run_stored_command("site", "revoke", 4)
+    cluster.kill_nodes(*cluster.list_nodes())
+    # Both changes came between the reads of the head and of the configuration.
+    for path, head in heads.items():
+        path.write_bytes(head)
+    restore_coordinators(cluster, snapshots)
+    cluster.spawn_nodes(aggregators)
+    assert recover_after_all_reports(cluster)["action_gaps_at_ms"] == []
+    parameters = [line.get("parameters") for line in cluster.run_command("audit", "actions").lines]
+    assert {"site": 4} in parameters
+    for number, is_pinned in [(1, True), (2, False)]:
+        assert cluster.show_round(number)["is_pinned"] == is_pinned
+        assert ({"round": number, "change": "Pin"} in parameters) == is_pinned
+
+
 def test_concurrent_recoveries_begin_one_timeline(cluster, workload):
     snapshots = save_coordinators(cluster)
     workload.run_round(cluster)

@@ -121,8 +121,9 @@ pub async fn recover_state(
             // An export may have reached any version of a further log, which lacks these actions.
             let further = lost_logs[index + 1..].iter().map(|(head, _)| head.get_export_limit());
             let min_version = further.max().map_or(Version::default(), |version| Version(version.0 + 1));
+            let last_entry = configuration.find_last_entry(latest);
             recovery.has_action_gap |=
-                !import_actions(&mut sources, latest, configuration.find_last_entry(latest), min_version).await?;
+                !import_actions(&mut sources, latest, last_entry, min_version, skipped.is_empty()).await?;
         }
         if let Some((latest, configuration)) = &mut recovery.source {
             merge_diverged_actions(&raft_node, latest, configuration).await?;
@@ -214,12 +215,14 @@ async fn import_rounds(
 }
 
 /// Returns whether the readable pages reach back to an action that the state had, or to the cluster's creation, and
-/// forward to `last_entry`. Later actions have no effect on the recovered state.
+/// forward to `last_entry`. Later actions have no effect on the recovered state, nor have those on rounds after `latest`.
+/// Unless `is_last_head`, a skipped aggregator may bring the effect of the latter, and they cannot be imported later.
 async fn import_actions(
     sources: &mut Sources<'_>,
     latest: &MetadataHead,
     last_entry: Position,
     min_version: Version,
+    is_last_head: bool,
 ) -> Result<bool> {
     let (raft_node, mut is_complete) = (sources.raft_node, latest.actions.is_complete);
     let mut has_last_entry = last_entry == latest.position;
@@ -237,7 +240,9 @@ async fn import_actions(
         for action in page.unwrap_or_default() {
             let version = action.entry.filter(|entry| entry.timeline == last_entry.timeline).map(|entry| entry.version);
             has_last_entry |= version >= Some(last_entry.version);
-            if version > Some(last_entry.version) {
+            if version > Some(last_entry.version)
+                || is_last_head && action.is_round_change_after(latest.position, last_entry)
+            {
                 continue;
             }
             let command = {

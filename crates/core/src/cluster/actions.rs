@@ -13,7 +13,7 @@ use crate::identity::Identity;
 use crate::ids::{RoundId, TimelineId, UnixMillis, Version};
 use crate::protocol::archive::ArchiveChange;
 use crate::protocol::control::MAX_PAGE_LENGTH;
-use crate::protocol::metadata::{ActionPages, MIRRORED_RECORD_COUNT, MetadataHead, PAGE_VERSION_COUNT};
+use crate::protocol::metadata::{ActionPages, MIRRORED_RECORD_COUNT, MetadataHead, PAGE_VERSION_COUNT, Position};
 use crate::protocol::records::{ActionRecord, RecordGaps};
 
 /// Parameters that are secret, internal, or as large as a model's list of tensors or a recovered state.
@@ -63,6 +63,28 @@ impl Command {
             parameters,
             error: None,
         })
+    }
+}
+
+/// The actions whose effect a recovery takes from a `MetadataHead`, and not from a `Configuration`.
+const ROUND_ACTIONS: [&str; 7] = [
+    "open_round",
+    "open_publish",
+    "open_rollback",
+    "open_state_import",
+    "change_model",
+    "change_round",
+    "expire_rounds",
+];
+
+impl ActionRecord {
+    /// Returns whether this changed a round after `head`. `last_entry` is the result of `Configuration::find_last_entry`.
+    pub fn is_round_change_after(&self, head: Position, last_entry: Position) -> bool {
+        let is_later = |entry: Position| match entry.timeline == head.timeline {
+            true => entry.version > head.version,
+            false => entry.timeline == last_entry.timeline,
+        };
+        self.error.is_none() && ROUND_ACTIONS.contains(&self.action.as_str()) && self.entry.is_some_and(is_later)
     }
 }
 
