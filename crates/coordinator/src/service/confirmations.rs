@@ -239,3 +239,34 @@ impl Confirmations {
         result
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shardfold_core::cluster::Command;
+    use shardfold_core::protocol::view::SiteView;
+
+    use super::*;
+    use crate::storage::tests::build_genesis;
+
+    /// Returns for how many milliseconds an acceptance into round 2 on `timeline` is held back. No write quorum stores it,
+    /// and one aggregator has stored the opening of `stored_round` on the first timeline.
+    async fn measure_announcement_delay(timeline: TimelineId, stored_round: RoundId) -> u128 {
+        let (mut state, confirmations) = (ClusterState::default(), Confirmations::default());
+        state.apply(Version(1), 0, Command::Genesis(build_genesis())).unwrap();
+        let stored = MetadataHead { last_round: stored_round, ..state.build_metadata_head(String::new()) };
+        confirmations.record_head(&state, "aggregator-0", &stored);
+
+        let request = Request::PollSite { round: RoundId(2), known_serial: 0, report: Default::default() };
+        let response = Response::Site(SiteView { serial: 1, outcome: SiteOutcome::Accepted, targets: Vec::new() });
+        let (head, started_at) = (Position { timeline, version: Version(9) }, Instant::now());
+        assert_eq!(confirmations.confirm_response(head, &request, response.clone(), || true).await, response);
+        started_at.elapsed().as_millis()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn announcement_waits_longer_if_no_aggregator_has_stored_the_opening() {
+        assert_eq!(measure_announcement_delay(TimelineId(0), RoundId(2)).await, 500);
+        assert_eq!(measure_announcement_delay(TimelineId(0), RoundId(1)).await, 2000);
+        assert_eq!(measure_announcement_delay(TimelineId(7), RoundId(2)).await, 2000);
+    }
+}

@@ -9,7 +9,7 @@ mod log_store;
 mod record;
 mod state_machine;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

@@ -17,7 +17,7 @@ fn open_storage(directory: &Path) -> Result<Storage, StorageError> {
     Storage::open_directory(directory, NAME, Histogram::new([1.0]))
 }
 
-fn build_genesis() -> Genesis {
+pub(crate) fn build_genesis() -> Genesis {
     let (name, dtype) = ("vector".into(), "F32".into());
     let tensor = TensorSpec { name, dtype, shape: vec![8], byte_count: 32, lane_type: LaneType::F32 };
     let layout = Layout { tensors: vec![tensor], metadata: BTreeMap::new() };
