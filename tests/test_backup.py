@@ -333,6 +333,21 @@ def test_restore_keeps_old_records_after_every_aggregator_was_replaced(start_clu
     assert recover_after_all_reports(cluster)["missing_rounds"] == []
 
 
+def test_last_aggregator_with_the_old_records_is_removed_once_another_has_them(start_cluster, workload):
+    options = {"disk_limit": "128MiB", "coordinators": 1, "aggregators": 2, "slices": 2, "keep_rounds": 1}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    snapshots, replaced_nodes = save_coordinators(cluster), cluster.list_nodes("aggregator")
+    publish_rounds(cluster, workload.model_path, 60)
+    for _ in replaced_nodes:
+        cluster.run_command("node", "add", cluster.directory).expect_success()
+    for node in replaced_nodes:
+        cluster.run_command("node", "drain", node, "--wait").expect_success()
+        cluster.run_command("node", "remove", node, leader_timeout="120s", timeout_seconds=150).expect_success()
+    cluster.kill_nodes(*replaced_nodes)
+    restore_coordinators(cluster, snapshots)
+    assert recover_after_all_reports(cluster)["missing_rounds"] == []
+
+
 @pytest.mark.parametrize("survivor_state", ["stopped", "paused"])
 def test_coordinator_that_missed_a_second_restore_does_not_keep_its_state(
     start_cluster, workload, survivor_state

@@ -22,6 +22,7 @@ impl Mirror {
             stored: self.stored.as_ref().map(|state| state.build_metadata_head(self.node.clone())),
             assigned: self.assigned,
             lacks_records: false,
+            lacks_old_records: false,
         }
     }
 }

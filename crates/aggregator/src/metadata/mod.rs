@@ -56,6 +56,8 @@ struct Mirror {
     configuration: Option<Position>,
     /// The disk refused a part of the latest head, so `head` is outdated.
     has_store_failed: bool,
+    /// The last result of `MetadataFiles::has_spare_budget`.
+    has_spare_budget: bool,
     scrubber: Scrubber,
 }
 
@@ -70,6 +72,7 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
         records: Default::default(),
         configuration: None,
         has_store_failed: false,
+        has_spare_budget: true,
         scrubber,
     };
     (mirror.head, mirror.records) =
@@ -132,6 +135,11 @@ fn select_newest(numbers: &RoundSet, count: usize) -> RoundSet {
     numbers.iter().rev().take(count).collect()
 }
 
+/// Returns each kind with the records that `head` names, in the order in which they are fetched.
+fn list_all_records(head: &MetadataHead) -> [(usize, RoundSet); 2] {
+    [(PAGE_KIND, head.actions.indexes.clone()), (ROUND_KIND, head.collect_mirrored_rounds(u64::MAX))]
+}
+
 impl Mirror {
     fn build_position_report(&self) -> PositionReport {
         let stored = self
@@ -146,6 +154,10 @@ impl Mirror {
                     !head.rounds.kept.is_subset(&self.records[ROUND_KIND])
                         || self.scrubber.has_unverified_round(&head.rounds.kept)
                 }),
+            lacks_old_records: stored.as_ref().is_none_or(|head| {
+                self.has_spare_budget
+                    && list_all_records(head).iter().any(|(kind, numbers)| !numbers.is_subset(&self.records[*kind]))
+            }),
             stored,
             assigned: Position { timeline: state.timeline, version: state.cursor.version },
         }
@@ -219,8 +231,7 @@ impl Mirror {
     async fn reconcile_records(&mut self) -> Infallible {
         if let Some(head) = &self.head {
             let (position, records) = (head.position, self.list_records(head));
-            let older =
-                [(PAGE_KIND, head.actions.indexes.clone()), (ROUND_KIND, head.collect_mirrored_rounds(u64::MAX))];
+            let older = list_all_records(head);
             let _ = self.trim_surplus_records(self.list_surplus_records(head)).await;
             for (kind, numbers) in records.into_iter().enumerate() {
                 for number in (numbers - &self.records[kind]).into_iter().rev() {
@@ -230,7 +241,8 @@ impl Mirror {
             }
             for (kind, numbers) in older {
                 for number in (numbers - &self.records[kind]).into_iter().rev() {
-                    if !self.run_blocking(MetadataFiles::has_spare_budget).await.unwrap_or(false) {
+                    self.has_spare_budget = self.run_blocking(MetadataFiles::has_spare_budget).await.unwrap_or(false);
+                    if !self.has_spare_budget {
                         break;
                     }
                     let _ = self.fetch_record(kind, number, position).await;

@@ -59,7 +59,9 @@ impl BackupStates {
         if confirmations.confirm_head(applied.state.get_head_position()).await.is_err() {
             match self.find_confirmed_copy(confirmations) {
                 Some(copy) => applied = copy,
-                None => tracing::warn!("the backup may have unconfirmed changes; create another once `status` is healthy"),
+                None => {
+                    tracing::warn!("the backup may have unconfirmed changes; create another once `status` is healthy")
+                }
             }
         }
         spawn_blocking(move || build_snapshot_record(&machine, &applied)).await

@@ -70,7 +70,13 @@ fn authorize_reader(state: &ClusterState, node: &str) -> Result<String> {
 
 impl Mirrors {
     /// Returns `None` for a request that is not about the metadata.
-    pub async fn handle_request(&self, raft_node: &RaftNode, backup_states: &BackupStates, node: &str, request: &Request) -> Option<Response> {
+    pub async fn handle_request(
+        &self,
+        raft_node: &RaftNode,
+        backup_states: &BackupStates,
+        node: &str,
+        request: &Request,
+    ) -> Option<Response> {
         let result = match request {
             Request::PollMetadata(report) => self.handle_poll(raft_node, backup_states, node, report).await,
             &Request::ReadMetadata { part, position, offset } => {
@@ -88,7 +94,13 @@ impl Mirrors {
         Some(result.unwrap_or_else(Response::Error))
     }
 
-    async fn handle_poll(&self, raft_node: &RaftNode, backup_states: &BackupStates, node: &str, report: &PositionReport) -> Result<Response> {
+    async fn handle_poll(
+        &self,
+        raft_node: &RaftNode,
+        backup_states: &BackupStates,
+        node: &str,
+        report: &PositionReport,
+    ) -> Result<Response> {
         check_position_report(raft_node, node, report).await?;
         self.record_holders.record_report(node, report);
         let machine = &raft_node.storage.machine;

@@ -190,7 +190,9 @@ impl Service {
     ) -> Response {
         // Boxed, so that the tasks of site connections do not reserve the memory of this future.
         if let Some(Identity::Aggregator(node)) = identity
-            && let Some(response) = Box::pin(self.mirrors.handle_request(&self.get_raft_node(), &leadership.backup_states, node, request)).await
+            && let Some(response) =
+                Box::pin(self.mirrors.handle_request(&self.get_raft_node(), &leadership.backup_states, node, request))
+                    .await
         {
             return response;
         }
@@ -224,7 +226,8 @@ impl Service {
                 let record = match cursor {
                     Some(after) => tokio::task::spawn_blocking(move || build_rows_record(&machine, after)).await,
                     None => {
-                        Box::pin(leadership.backup_states.build_first_record(machine, &self.mirrors.confirmations)).await
+                        Box::pin(leadership.backup_states.build_first_record(machine, &self.mirrors.confirmations))
+                            .await
                     }
                 };
                 record.map_or(Response::NotLeader(None), Response::BackupRecord)
@@ -293,7 +296,9 @@ impl Service {
                     removals::check_earlier_removal(&raft_node.storage.machine.read_state())?;
                 }
                 if !force {
-                    self.mirrors.record_holders.check_copies(&raft_node.storage.machine.read_state(), Some(node))?;
+                    let state = raft_node.storage.machine.read_state();
+                    self.mirrors.record_holders.check_copies(&state, Some(node))?;
+                    self.mirrors.record_holders.check_old_records(&state, node)?;
                 }
                 raft_node.check_removal(raft, node).await
             }

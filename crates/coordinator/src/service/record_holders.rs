@@ -13,22 +13,33 @@ use shardfold_core::protocol::metadata::PositionReport;
 /// An aggregator polls once a second.
 const REPORT_LIFETIME: Duration = Duration::from_secs(15);
 
-/// The last `PositionReport::lacks_records` of each aggregator, and its time.
+/// The fields of the last `PositionReport` of an aggregator.
+struct Report {
+    lacks_records: bool,
+    lacks_old_records: bool,
+    received_at: Instant,
+}
+
+impl Report {
+    fn is_current(&self) -> bool {
+        self.received_at.elapsed() < REPORT_LIFETIME
+    }
+}
+
 #[derive(Default)]
-pub struct RecordHolders(Mutex<BTreeMap<NodeName, (bool, Instant)>>);
+pub struct RecordHolders(Mutex<BTreeMap<NodeName, Report>>);
 
 impl RecordHolders {
     pub fn record_report(&self, node: &str, report: &PositionReport) {
-        self.0.lock().insert(node.into(), (report.lacks_records, Instant::now()));
+        let PositionReport { lacks_records, lacks_old_records, .. } = *report;
+        self.0.lock().insert(node.into(), Report { lacks_records, lacks_old_records, received_at: Instant::now() });
     }
 
     /// Fails while an aggregator fetches records that no two failure domains have without the node `leaving`.
     pub fn check_copies(&self, state: &ClusterState, leaving: Option<&str>) -> Result<()> {
         let reports = self.0.lock();
-        let current = state
-            .iterate_nodes()
-            .filter(|spec| reports.get(&spec.name).is_some_and(|(_, time)| time.elapsed() < REPORT_LIFETIME));
-        let (fetching, holders): (Vec<_>, Vec<_>) = current.partition(|spec| reports[&spec.name].0);
+        let current = state.iterate_nodes().filter(|spec| reports.get(&spec.name).is_some_and(Report::is_current));
+        let (fetching, holders): (Vec<_>, Vec<_>) = current.partition(|spec| reports[&spec.name].lacks_records);
         let (removed, remaining): (Vec<_>, Vec<_>) =
             holders.into_iter().partition(|spec| Some(spec.name.as_str()) == leaving);
         let is_safe = has_independent_pair(remaining) || leaving.is_some() && removed.is_empty();
@@ -36,6 +47,20 @@ impl RecordHolders {
         let message = format!(
             "{} is fetching the records of the kept rounds, which a restore of the coordinators needs; stop no aggregator \
              until `status` is healthy",
+            spec.name
+        );
+        Err(Error::new(ErrorCode::Overloaded, message))
+    }
+
+    /// Fails while `leaving` is the only aggregator that has fetched the old records, and another one fetches them.
+    pub fn check_old_records(&self, state: &ClusterState, leaving: &str) -> Result<()> {
+        let reports = self.0.lock();
+        let current = state.iterate_nodes().filter(|spec| reports.get(&spec.name).is_some_and(Report::is_current));
+        let (fetching, holders): (Vec<_>, Vec<_>) = current.partition(|spec| reports[&spec.name].lacks_old_records);
+        let is_last_holder = matches!(holders[..], [holder] if holder.name == leaving);
+        let Some(spec) = fetching.first().filter(|_| is_last_holder) else { return Ok(()) };
+        let message = format!(
+            "{} is fetching old records of rounds and actions, which only {leaving} has; repeat the command later",
             spec.name
         );
         Err(Error::new(ErrorCode::Overloaded, message))

@@ -164,6 +164,9 @@ pub struct PositionReport {
     /// It has not yet fetched the record of every kept round of `stored`.
     #[serde(default)]
     pub lacks_records: bool,
+    /// It has space for further records of deleted rounds or of actions, and has not yet fetched them.
+    #[serde(default)]
+    pub lacks_old_records: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
