@@ -231,8 +231,21 @@ def test_upgraded_directories_have_formats_that_earlier_releases_refuse(stored_c
 
 
 @pytest.mark.parametrize("stored_cluster", ["0.2.0-renamed"], indirect=True)
-def test_status_names_a_round_whose_model_a_merge_may_have_changed(stored_cluster):
+def test_upgrade_repairs_the_model_of_a_round_if_the_log_still_has_the_merge(stored_cluster):
     """Round 2 renamed the tensor in the lost log, and round 3 of the restored log got that model."""
+    cluster = prepare_stored_cluster(stored_cluster)
+
+    def list_tensor_names(round_number):
+        return list(load_file(cluster.fetch_round(round_number, ".safetensors")))
+
+    wait_until(lambda: list_tensor_names(3) == ["original"], "repair of the model")
+    assert "another model" not in str(cluster.get_status()["warnings"])
+    assert [list_tensor_names(number) for number in (1, 2)] == [["original"], ["renamed"]]
+
+
+@pytest.mark.parametrize("stored_cluster", ["0.2.0-renamed-upgraded"], indirect=True)
+def test_status_names_a_round_whose_model_a_merge_may_have_changed(stored_cluster):
+    """This is `0.2.0-renamed` after a start with release 0.5.0, whose snapshots follow the merge."""
     cluster, expected = prepare_stored_cluster(stored_cluster), "tensor names of another model: 3;"
     wait_until(cluster.get_status, "warning", lambda status: expected in str(status["warnings"]))
     cluster.run_command("round", "delete", 3).expect_success()

@@ -9,7 +9,7 @@ use crate::digest::Digest;
 use crate::error::Error;
 use crate::identity::Identity;
 use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, SliceIndex, Version};
-use crate::model::Model;
+use crate::model::{Model, ModelName};
 use crate::protocol::access::{AccessChange, CertificateRecord};
 use crate::protocol::archive::{ArchiveChange, ArchiveDestination};
 use crate::protocol::control::{NewSite, RoundChange, RoundOptions, Schedule};
@@ -152,6 +152,8 @@ pub enum Command {
         reason: String,
     },
     RaiseFeatureVersion(super::FeatureVersion),
+    /// Gives each round the model that a merge by release 0.2.0 has replaced.
+    RepairModels(Vec<(RoundId, ModelName)>),
     MoveSlices(Vec<SliceMove>),
     Resume(Resumption),
     ExtendDeadline {

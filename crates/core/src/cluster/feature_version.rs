@@ -50,7 +50,7 @@ impl Command {
         match self {
             Self::ChangeRound { change: RoundChange::MarkStateMissing, .. } => FeatureVersion::V4,
             Self::ConfirmRemoval { .. } => FeatureVersion::V5,
-            Self::SetContentProof { .. } => FeatureVersion::V6,
+            Self::SetContentProof { .. } | Self::RepairModels(_) => FeatureVersion::V6,
             _ => FeatureVersion::default(),
         }
     }

@@ -70,7 +70,7 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::failure_domain::are_independent;
 use crate::identity::Revocations;
 use crate::ids::{NodeName, RoundId, RoundSet, SiteId, UnixMillis, Version};
-use crate::model::Model;
+use crate::model::{Model, ModelName};
 use crate::protocol::access::{CertificateRecord, TrustedCas};
 use crate::protocol::control::Schedule;
 use crate::settings::{ClusterSettings, Genesis, NodeSpec};
@@ -142,6 +142,9 @@ pub struct ClusterState {
     /// The result of `find_ambiguous_rounds`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     ambiguous_rounds: Vec<RoundId>,
+    /// See `record_replaced_models`. It can differ between replicas, so no entry's effect depends on it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    replaced_models: BTreeMap<RoundId, ModelName>,
     /// The manifest that the last round's step reads, so that a new leader needs no history store to run that round.
     #[serde(default)]
     step_base: Option<Arc<Acceptance>>,
@@ -192,6 +195,7 @@ impl Default for ClusterState {
             request_results: RequestResults::default(),
             mismatched_rounds: Vec::new(),
             ambiguous_rounds: Vec::new(),
+            replaced_models: BTreeMap::new(),
             step_base: None,
             previous_max_staleness: 0,
             last_round_with_sites: Some(RoundId::default()),
@@ -264,6 +268,7 @@ impl ClusterState {
             Command::RemoveNode { node, checked_at } => self.remove_node(&node, checked_at)?,
             Command::ConfirmRemoval { node } => _ = self.timelines.unconfirmed_removals.remove(&node),
             Command::RaiseFeatureVersion(raised) => self.raise_feature_version(raised)?,
+            Command::RepairModels(names) => self.repair_models(names),
             Command::MoveSlices(moves) => self.move_slices(moves),
             Command::ChangeRound { round, change } => self.change_round(round, change)?,
             Command::Offer { round, site, offer, base, waited_ms } => {

@@ -1,10 +1,39 @@
 //! Finds the model of a round to which a recovery by release 0.2.0 gave that of an imported, earlier round.
 
-use super::{ClusterState, Round};
-use crate::ids::RoundId;
+use super::{ClusterState, Command, FeatureVersion, Models, Round};
+use crate::ids::{RoundId, RoundSet};
 use crate::model::ModelName;
 
 impl ClusterState {
+    /// Follows a merge by release 0.2.0, and keeps the `previous` model of each round that only this log has committed.
+    /// Only a replica that replays the merge learns them, because a snapshot of that release has just its result.
+    pub(super) fn record_replaced_models(&mut self, previous: &Models, lost_commits: &RoundSet) {
+        // An earlier merge of diverged logs may have changed `previous`.
+        if self.timelines.fork_count == 1 {
+            let own_rounds = (self.collect_kept_rounds() - lost_commits).into_iter().map(RoundId);
+            let names = own_rounds.map(|id| (id, previous.find_name(id)));
+            self.replaced_models.extend(names.filter(|&(id, name)| name != self.models.find_name(id)));
+        }
+    }
+
+    /// Returns the entry that gives the other replicas the result of `record_replaced_models`, if one is due.
+    pub(crate) fn plan_model_repair(&self) -> Option<Command> {
+        (!self.replaced_models.is_empty() && self.has_feature_version(FeatureVersion::V6))
+            .then(|| Command::RepairModels(self.replaced_models.clone().into_iter().collect()))
+    }
+
+    pub(super) fn repair_models(&mut self, names: Vec<(RoundId, ModelName)>) {
+        for (id, name) in names {
+            self.replaced_models.remove(&id);
+            let slice_count = self.load_manifest(id).map(|manifest| manifest.slices.len());
+            if slice_count == Some(self.count_slices(id, name)) && self.check_frozen_tensors(name).is_ok() {
+                self.models.index_round(id, name, self.last_round);
+                self.ambiguous_rounds.retain(|&other| other != id);
+                self.mismatched_rounds.retain(|&other| other != id);
+            }
+        }
+    }
+
     /// Runs once, in the entry that reaches feature version 4.
     pub(super) fn repair_round_models(&mut self) {
         if !self.timelines.ends.values().any(|end| end.is_recovered) {

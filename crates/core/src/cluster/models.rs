@@ -129,7 +129,7 @@ impl ClusterState {
     }
 
     /// Fails if a recovery has given up the round that stores the model's frozen tensors.
-    fn check_frozen_tensors(&self, name: ModelName) -> Result<()> {
+    pub(super) fn check_frozen_tensors(&self, name: ModelName) -> Result<()> {
         let origin = name.origin;
         if self.get_definition(name).frozen.is_none()
             || self.models.find_name(origin) == name && self.collect_kept_rounds().contains(origin.0)

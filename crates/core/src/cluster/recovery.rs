@@ -249,7 +249,9 @@ impl ClusterState {
                 let last_version = &mut self.actions.pages.last_version;
                 *last_version = head.get_export_limit().max(*last_version);
             } else {
+                let previous = self.models.clone();
                 self.merge_unnamed_models(&configuration.models);
+                self.record_replaced_models(&previous, &head.rounds.committed);
             }
             self.merge_round_sets(&head.rounds, has_forked);
             if self.has_feature_version(FeatureVersion::V5) {

@@ -118,6 +118,7 @@ pub enum ProposalId {
     Resume,
     Expire,
     RaiseFeatureVersion,
+    RepairModels,
     Evict,
 }
 

@@ -16,5 +16,8 @@ impl Leader {
         if let Some(version) = versions.min().flatten().filter(|&version| version > state.feature_version) {
             self.propose(ProposalId::RaiseFeatureVersion, Command::RaiseFeatureVersion(version));
         }
+        if let Some(command) = state.plan_model_repair() {
+            self.propose(ProposalId::RepairModels, command);
+        }
     }
 }
