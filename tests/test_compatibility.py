@@ -250,3 +250,19 @@ def test_status_names_a_round_whose_model_a_merge_may_have_changed(stored_cluste
     wait_until(cluster.get_status, "warning", lambda status: expected in str(status["warnings"]))
     cluster.run_command("round", "delete", 3).expect_success()
     assert expected not in str(cluster.get_status()["warnings"])
+
+
+@pytest.mark.parametrize("stored_cluster", ["0.2.0-diverged"], indirect=True)
+def test_merge_keeps_the_settings_that_only_a_lost_log_without_actions_has_changed(stored_cluster, tmp_path):
+    """Both logs served under 0.2.0. The lost one set the site timeout, and `max_weight` 9 for site 1 and 6 for site 3.
+
+    The restored one then set 7 for site 2 and 5 for site 3.
+    """
+    cluster = stored_cluster
+    if not are_certificates_valid(json.loads((tmp_path / "manifest.json").read_text())):
+        renew_certificates(cluster)
+    cluster.spawn_nodes(cluster.list_nodes())
+    recover_after_all_reports(cluster)
+    assert cluster.run_command("settings", "show").expect_success()["site_timeout_ms"] == 21_000
+    sites = cluster.run_command("site", "list").expect_success()["sites"]
+    assert [site["max_weight"] for site in sites] == [9, 7, 5]

@@ -173,12 +173,15 @@ impl ClusterState {
     /// It reads the whole history.
     pub fn list_diverged_actions(&self, other: &Configuration) -> Vec<ActionRecord> {
         let (mut diverged, mut after) = (Vec::new(), Version::default());
+        let last_shared_version = self.timelines.find_last_shared_version(&other.timelines);
         loop {
             let page = self.list_actions(after, MAX_PAGE_LENGTH);
             let Some(last) = page.last() else { return diverged };
             after = last.version;
-            diverged.extend(page.into_iter().filter(|action| {
-                action.entry.is_some_and(|entry| self.has_reached(entry) != other.has_reached(entry))
+            diverged.extend(page.into_iter().filter(|action| match action.entry {
+                Some(entry) => self.has_reached(entry) != other.has_reached(entry),
+                // Release 0.2.0 recorded it in this log, under the version of its entry.
+                None => last_shared_version.is_some_and(|version| action.version > version),
             }));
         }
     }

@@ -197,7 +197,28 @@ impl ClusterState {
             changes.extend(keys.map(|key| (key, SettingChange { entry, time_ms: action.time_ms })));
         }
         lost_changes.retain(|key, lost| own_changes.get(key).is_none_or(|own| lost.time_ms > own.time_ms));
+        for key in self.list_unchanged_settings(head, other, diverged) {
+            lost_changes.entry(key).or_insert(SettingChange { entry: head.position, time_ms: 0 });
+        }
         other.timelines.setting_changes = lost_changes;
+    }
+
+    /// The aggregators of release 0.2.0 stored no actions. If the lost log may be of that release, this returns the keys
+    /// of the settings that this log has not changed since they diverged. The lost log has the later value of each.
+    fn list_unchanged_settings(
+        &self,
+        head: &MetadataHead,
+        other: &Configuration,
+        diverged: &[ActionRecord],
+    ) -> Vec<String> {
+        let has_own_actions = self.timelines.find_last_shared_version(&other.timelines).is_some();
+        if head.actions.is_complete || !has_own_actions || self.are_unrecorded_changes_in(other) {
+            return Vec::new();
+        }
+        let own_actions = diverged.iter().filter(|action| action.entry.is_none_or(|entry| self.has_reached(entry)));
+        let own_keys: BTreeSet<_> = own_actions.flat_map(ActionRecord::list_setting_keys).collect();
+        let is_unchanged = |key: &String| !own_keys.contains(key) && !self.timelines.setting_changes.contains_key(key);
+        list_settings(other).map(Setting::build_key).filter(is_unchanged).collect()
     }
 
     pub(super) fn record_setting_changes(&mut self, keys: Vec<String>) {

@@ -109,6 +109,15 @@ impl Timelines {
         self.suspended_head.map_or(!other.is_known(self.current), |head| !other.has_reached(head, head.version))
     }
 
+    /// Returns the last entry of this suspended log that the log of `other` has too. `None` after a recovery, which mixes
+    /// the timelines of several logs, and if they share only the first timeline, on which release 0.1.0 may have served.
+    pub fn find_last_shared_version(&self, other: &Self) -> Option<Version> {
+        let shared =
+            self.ends.iter().filter(|&(&timeline, _)| timeline != TimelineId::default() && other.is_known(timeline));
+        let versions = shared.map(|(timeline, end)| end.version.min(other.ends.get(timeline).unwrap_or(end).version));
+        versions.max().filter(|_| self.ends.values().all(|end| !end.is_recovered))
+    }
+
     /// Returns the head, or the change that precedes it if only restarts have followed.
     fn find_last_change(&self) -> Position {
         match self.last_restart {
