@@ -1,6 +1,7 @@
 """What a recovery keeps of retention, deletions, removals, revocations and exports."""
 
 import pytest
+from safetensors.numpy import load_file, save_file
 
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, wait_until
 from tests.support.recovery import (
@@ -11,6 +12,7 @@ from tests.support.recovery import (
     save_coordinators,
     wait_for_stored_heads,
 )
+from tests.support.reference import assert_same_tensors, generate_vector
 from tests.test_backup import publish_rounds
 from tests.test_diverged_logs import lose_changes
 from tests.test_keys import copy_file, expect_refusal
@@ -51,6 +53,38 @@ def test_merge_keeps_a_deleted_round_deleted_unless_it_is_pinned(cluster, worklo
     period.recover_with_current_nodes()
     assert list_kept_rounds(cluster) == [1, 2]
     assert cluster.run_command("fetch", cluster.get_output_path(), site=1).expect_success()["round"] == 2
+
+
+@pytest.mark.parametrize("is_frozen", [False, True], ids=["pinned", "frozen"])
+def test_copy_that_has_expired_a_round_recovers_it_if_a_merge_has_kept_it(start_cluster, tmp_path, is_frozen):
+    model = {name: generate_vector([index], 1000) for index, name in enumerate("ab")}
+    save_file(model, model_path := tmp_path / "model.safetensors")
+    cluster = start_cluster(model_path, [1], coordinators=1, aggregators=4, slices=1)
+    other_nodes = cluster.list_nodes("aggregator")[2:]
+    cluster.kill_nodes(*other_nodes)
+    cluster.run_command("model", "publish", model_path, *["--freeze", "b"] * is_frozen).expect_success()
+    cluster.start_nodes(*other_nodes)
+    cluster.wait_until_healthy()
+    # The holders of round 1 are down while it expires.
+    with lose_changes(cluster) as period:
+        cluster.run_command("model", "publish", model_path, *["--new-layout"] * is_frozen).expect_success()
+        cluster.run_command("settings", "set", keep_rounds=1).expect_success()
+        wait_until(lambda: list_kept_rounds(cluster) == [2], "expiry of round 1")
+        cluster.run_command("settings", "set", keep_rounds="all").expect_success()
+        later_snapshots = save_coordinators(cluster)
+    save_file({"a": model["a"]} if is_frozen else model, update_path := tmp_path / "update.safetensors")
+    last_round = cluster.run_round({1: update_path})
+    period.recover_with_current_nodes()
+    if not is_frozen:
+        cluster.run_command("round", "pin", 1).expect_success()
+    cluster.wait_until_healthy()
+
+    restore_coordinators(cluster, later_snapshots)
+    recover_after_all_reports(cluster)
+    assert list_kept_rounds(cluster) == [1, 2, last_round]
+    assert cluster.show_round(1)["is_pinned"] != is_frozen
+    for round_number in (1, last_round):
+        assert_same_tensors(load_file(cluster.fetch_round(round_number, ".safetensors")), model)
 
 
 @pytest.mark.parametrize("lost_log_count", [1, 2])

@@ -24,7 +24,8 @@ fn check_same_round(known: &Round, recovered: &Round) -> Result<()> {
 }
 
 impl ClusterState {
-    /// Returns the rounds of `head` that have no record here, or that ended after its log and this one parted.
+    /// Returns the rounds of `head` that have no record here, that ended after its log and this one parted, or whose
+    /// deletion it overrides.
     pub fn list_lost_rounds(&self, head: &MetadataHead, configuration: &Configuration) -> RoundSet {
         let other = &configuration.timelines;
         let shared = self.timelines.ends.iter().filter(|(timeline, _)| other.is_known(**timeline));
@@ -37,7 +38,8 @@ impl ClusterState {
         shared_rounds.remove_range(last_shared_round.unwrap_or_default().0 + 1..);
         // A record is stored before its head. `head` does not say that a later round's result is kept, nor was it confirmed.
         let surplus_rounds = &head.surplus_records[0] & head.collect_mirrored_rounds(u64::MAX);
-        (head.collect_mirrored_rounds(MIRRORED_RECORD_COUNT) | surplus_rounds) - shared_rounds
+        let lost_rounds = (head.collect_mirrored_rounds(MIRRORED_RECORD_COUNT) | surplus_rounds) - shared_rounds;
+        lost_rounds | self.list_rounds_to_undelete(head, configuration)
     }
 
     /// Returns the entry that imports `round`, which an aggregator has stored at any time since its end, or
@@ -50,7 +52,8 @@ impl ClusterState {
     ) -> Result<Option<TimelineCommand>> {
         let (id, models) = (round.shape.round, &configuration.models);
         if self.load_round(id).is_ok_and(|known| has_same_outcome(&known, &round)) {
-            return Ok(None);
+            let manifest = round.get_manifest().filter(|_| self.should_undelete(id, head, configuration));
+            return Ok(manifest.cloned().map(TimelineCommand::Undelete));
         }
         if round.get_manifest().is_some() && !head.rounds.kept.contains(id.0) {
             round.delete_result();

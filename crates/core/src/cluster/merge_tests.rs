@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::tests::{Fixture, get_name};
-use super::{Command, FeatureVersion, History, MemoryHistory, Outcome, TimelineCommand};
+use super::tests::{Fixture, build_options, get_name};
+use super::{Command, FeatureVersion, History, MAX_HISTORY_ROUND_COUNT, MemoryHistory, Outcome, TimelineCommand};
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, TimelineId, Version};
 use crate::protocol::access::AccessChange;
+use crate::protocol::control::RoundChange;
 use crate::protocol::metadata::{MetadataHead, PositionReport};
 
 pub(crate) fn copy_fixture(fixture: &Fixture) -> Fixture {
@@ -233,4 +234,84 @@ fn merge_revokes_no_operator_for_a_renewal_beyond_an_earlier_head() {
     skip_aggregator(&mut restored);
     merge_log(&mut restored, &lost);
     assert!(!restored.state.revocations.is_revoked(&operator));
+}
+
+fn change_first_round(fixture: &mut Fixture, change: RoundChange) {
+    fixture.commit(Command::ChangeRound { round: RoundId(1), change });
+}
+
+fn expire_first_round(fixture: &mut Fixture) {
+    fixture.commit(Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(1)) });
+    fixture.commit(Command::ExpireRounds(vec![RoundId(1)]));
+    assert!(fixture.state.load_manifest(RoundId(1)).is_none());
+}
+
+/// Returns two copies of a log with two committed rounds.
+fn build_logs_with_rounds() -> [Fixture; 2] {
+    let mut origin = Fixture::new(2, 2, 2);
+    (0..2).for_each(|_| origin.run_round());
+    [copy_fixture(&origin), origin]
+}
+
+#[test]
+fn backup_that_has_deleted_a_round_recovers_it_from_a_later_merge() {
+    for (is_cold_before_deletion, is_cold_after_deletion) in [(false, false), (true, true), (false, true)] {
+        let ([mut merged, mut backup], id) = (build_logs_with_rounds(), RoundId(1));
+        if is_cold_before_deletion {
+            backup.commit(Command::EvictRounds { last_round: id });
+        }
+        change_first_round(&mut backup, RoundChange::Delete);
+        for _ in (0..MAX_HISTORY_ROUND_COUNT).filter(|_| is_cold_after_deletion) {
+            backup.open_round(build_options(None));
+            backup.change_round(RoundChange::Abort);
+        }
+        assert_eq!(backup.state.is_cold(id), is_cold_after_deletion);
+        skip_aggregator(&mut merged);
+        change_first_round(&mut merged, RoundChange::Pin);
+        merge_log(&mut merged, &backup);
+        change_first_round(&mut merged, RoundChange::Unpin);
+
+        merge_log(&mut backup, &merged);
+        let read_round = |fixture: &Fixture| {
+            let state = &fixture.state;
+            (state.load_round(id).unwrap(), state.load_manifest(id), state.load_summary(id), state.collect_round_sets())
+        };
+        assert_eq!(read_round(&backup), read_round(&merged));
+        assert!(backup.state.load_manifest(id).is_some());
+        for fixture in [&mut backup, &mut merged] {
+            change_first_round(fixture, RoundChange::Delete);
+        }
+        assert_eq!(read_round(&backup), read_round(&merged));
+    }
+}
+
+#[test]
+fn pin_of_a_diverged_log_overrides_only_the_retention() {
+    for (is_pinned, is_expired) in [(true, true), (true, false), (false, true)] {
+        let [mut lost, mut restored] = build_logs_with_rounds();
+        skip_aggregator(&mut lost);
+        if is_pinned {
+            change_first_round(&mut lost, RoundChange::Pin);
+        }
+        match is_expired {
+            true => expire_first_round(&mut restored),
+            false => change_first_round(&mut restored, RoundChange::Delete),
+        }
+        merge_log(&mut restored, &lost);
+        let is_kept = restored.state.load_manifest(RoundId(1)).is_some();
+        assert_eq!([is_kept, restored.state.is_pinned(RoundId(1))], [is_pinned && is_expired; 2]);
+    }
+}
+
+#[test]
+fn backup_that_has_removed_an_aggregator_recovers_it_from_a_later_merge() {
+    let (mut backup, name) = (Fixture::new(2, 5, 2), get_name(4));
+    let mut merged = copy_fixture(&backup);
+    backup.commit(Command::RemoveNode { node: name.clone(), checked_at: None });
+    skip_aggregator(&mut merged);
+    merged.run_round();
+    merge_log(&mut merged, &backup);
+    merge_log(&mut backup, &merged);
+    assert!(backup.state.nodes[&name].is_draining && !backup.state.revocations.removed_nodes.contains(&name));
+    assert_eq!(Vec::from_iter(backup.state.iterate_deferred_removals()), [&name]);
 }

@@ -36,6 +36,7 @@ mod steps;
 pub(crate) mod tests;
 mod timeline;
 mod timers;
+mod undeletion;
 mod update_rules;
 
 use std::collections::BTreeMap;
@@ -157,6 +158,9 @@ pub struct ClusterState {
     /// The rounds that `round delete` has removed since feature version 5. Those that retention has removed are not among them.
     #[serde(default, skip_serializing_if = "RoundSet::is_empty")]
     deleted_rounds: RoundSet,
+    /// The manifests of the kept cold rounds whose records in the history store say that they are deleted.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    undeleted_manifests: BTreeMap<RoundId, Arc<Acceptance>>,
     /// See `lost_retention`. It can differ between replicas, so no entry's effect depends on it.
     #[serde(default)]
     may_keep_all_rounds: bool,
@@ -200,6 +204,7 @@ impl Default for ClusterState {
             previous_max_staleness: 0,
             last_round_with_sites: Some(RoundId::default()),
             deleted_rounds: RoundSet::new(),
+            undeleted_manifests: BTreeMap::new(),
             may_keep_all_rounds: false,
         }
     }

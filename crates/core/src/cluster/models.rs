@@ -57,6 +57,22 @@ impl Models {
         Some(Model { origin: name.origin, ..self.definitions.get(&name.definition)?.clone() })
     }
 
+    /// Returns whether the round stores the frozen tensors of the current model, or of a later one of the kept rounds.
+    pub(super) fn has_needed_frozen_tensors(
+        &self,
+        id: RoundId,
+        collect_kept_rounds: impl FnOnce() -> RoundSet,
+    ) -> bool {
+        let name = self.find_name(id);
+        // The model that the cluster was created with has none.
+        if name.origin != id || self.definitions.get(&name.definition).is_none_or(|model| model.frozen.is_none()) {
+            return false;
+        }
+        let mut later_rounds = collect_kept_rounds();
+        later_rounds.remove_range(..=id.0);
+        name == self.current || later_rounds.iter().any(|later| self.find_name(RoundId(later)) == name)
+    }
+
     fn set_current(&mut self, name: ModelName) {
         self.current = name;
         self.definitions.entry(name.definition).and_modify(|model| model.origin = name.origin);
@@ -119,13 +135,7 @@ impl ClusterState {
 
     /// Returns whether the round stores the frozen tensors of the current model, or of another kept round.
     pub(super) fn has_needed_frozen_tensors(&self, id: RoundId) -> bool {
-        let name = self.models.find_name(id);
-        if name.origin != id || self.get_definition(name).frozen.is_none() {
-            return false;
-        }
-        let mut later_rounds = self.collect_kept_rounds();
-        later_rounds.remove_range(..=id.0);
-        name == self.models.current || later_rounds.iter().any(|later| self.models.find_name(RoundId(later)) == name)
+        self.models.has_needed_frozen_tensors(id, || self.collect_kept_rounds())
     }
 
     /// Fails if a recovery has given up the round that stores the model's frozen tensors.

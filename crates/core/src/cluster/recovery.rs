@@ -237,6 +237,9 @@ impl ClusterState {
             if has_forked && self.has_feature_version(FeatureVersion::V5) {
                 self.cancel_deferred_removals(&mut configuration);
             }
+            if self.has_feature_version(FeatureVersion::V6) && self.timelines.is_prefix_of(&configuration.timelines) {
+                self.cancel_removals(&configuration);
+            }
             let keys = if is_v4 { self.merge_setting_changes(&configuration, position) } else { BTreeSet::new() };
             let lost_settings = if has_forked { LostSettings::Listed(keys) } else { LostSettings::All };
             self.timelines.fork_count = self.timelines.fork_count.max(head.fork_count) + u64::from(has_forked);
@@ -365,6 +368,14 @@ impl ClusterState {
             std::mem::take(&mut other.revocations.removed_nodes).into_iter().partition(is_deferred);
         other.revocations.removed_nodes = removed;
         self.timelines.deferred_removals.extend(deferred);
+    }
+
+    /// Forgets the removal of each aggregator that the later log of `other` has again, because a merge has deferred it.
+    fn cancel_removals(&mut self, other: &Configuration) {
+        for (name, _) in other.nodes.iter().filter(|(_, node)| node.spec.role == NodeRole::Aggregator) {
+            self.revocations.removed_nodes.remove(name);
+            self.timelines.unconfirmed_removals.remove(name);
+        }
     }
 
     /// Forgets each removal that one log has deferred, if the other has added the aggregator again since they diverged.

@@ -78,6 +78,9 @@ impl ClusterState {
         if round.state == RoundState::Committed && !self.cold.kept.contains(id.0) {
             round.delete_result();
         }
+        if let Some(manifest) = self.undeleted_manifests.get(&id) {
+            round.undelete_result(Acceptance::clone(manifest));
+        }
         Ok(Arc::new(round))
     }
 
@@ -86,6 +89,7 @@ impl ClusterState {
         match self.rounds.get(&id) {
             Some(round) => round.get_manifest().cloned(),
             None if !self.cold.kept.contains(id.0) => None,
+            None if let Some(manifest) = self.undeleted_manifests.get(&id) => Some(Acceptance::clone(manifest)),
             None => (self.step_base.as_deref().filter(|base| base.name.round == id && self.is_step_base(id)).cloned())
                 .or_else(|| self.check_record(id, self.history.load_manifest(id))),
         }
@@ -100,6 +104,7 @@ impl ClusterState {
         summary.is_rollback |= summary.state == RoundState::Committed && summary.offered_count == 0;
         summary.is_pinned = self.cold.pinned.contains(id.0);
         summary.is_deleted |= summary.state == RoundState::Committed && !self.cold.kept.contains(id.0);
+        summary.is_deleted &= !self.undeleted_manifests.contains_key(&id);
         Some(summary)
     }
 
@@ -211,6 +216,7 @@ impl ClusterState {
             Some(round) => Arc::make_mut(round).delete_result(),
             None => _ = self.cold.kept.remove(id.0),
         }
+        self.undeleted_manifests.remove(&id);
         self.kept_changed_at = self.version;
         self.evict_rounds_without_result();
     }

@@ -112,6 +112,10 @@ impl Round {
         (self.deleted_digest, self.is_deleted, self.acceptance) = (self.compute_result_digest(), true, None);
     }
 
+    pub(super) fn undelete_result(&mut self, manifest: Acceptance) {
+        (self.deleted_digest, self.is_deleted, self.acceptance) = (None, false, Some(manifest));
+    }
+
     /// Returns false for a rollback and a publish.
     pub(crate) fn has_sites(&self) -> bool {
         self.shape.kind == RoundKind::Average && !self.invited.is_empty()

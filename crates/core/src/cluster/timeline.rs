@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::setting_changes::SettingChanges;
 use super::skipped_log::SkippedLog;
-use super::{ClusterState, Command, FeatureVersion, Recovery, Round, RoundOpening};
+use super::{Acceptance, ClusterState, Command, FeatureVersion, Recovery, Round, RoundOpening};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{Incarnation, NodeName, RoundId, RoundSet, TimelineId, UnixMillis, Version};
 use crate::model::Model;
@@ -36,6 +36,8 @@ pub enum TimelineCommand {
         round: Arc<Round>,
         definition: Option<Model>,
     },
+    /// Keeps the deleted round of this manifest again. It needs feature version 6, like the `Recover` that follows.
+    Undelete(Acceptance),
     ImportAction(Box<ActionRecord>),
     /// Gives an action of this log a higher version. See `ClusterState::plan_action_moves`.
     MoveAction(Box<ActionRecord>),
@@ -107,6 +109,11 @@ impl Timelines {
     /// Returns whether this suspended log has changes that the log of `other` lacks.
     pub fn has_forked_from(&self, other: &Self) -> bool {
         self.suspended_head.map_or(!other.is_known(self.current), |head| !other.has_reached(head, head.version))
+    }
+
+    /// Returns whether the log of `other` has every change of this suspended one. A suspension by release 0.2.0 cannot tell.
+    pub fn is_prefix_of(&self, other: &Self) -> bool {
+        self.suspended_head.is_some() && !self.has_forked_from(other)
     }
 
     /// Returns the last entry of this suspended log that the log of `other` has too. `None` after a recovery, which mixes
@@ -229,6 +236,7 @@ impl ClusterState {
             (TimelineCommand::Suspend { .. }, _) => {}
             (TimelineCommand::ImportRound(round), Some(_)) => self.import_unnamed_round(round)?,
             (TimelineCommand::ImportRecord { round, definition }, Some(_)) => self.import_round(round, definition)?,
+            (TimelineCommand::Undelete(manifest), Some(_)) => self.undelete_round(manifest)?,
             (TimelineCommand::ImportAction(action), Some(_)) => self.import_action(*action),
             (TimelineCommand::MoveAction(action), Some(_)) => self.move_action(*action),
             (TimelineCommand::Recover(recovery), Some(suspension)) => {
