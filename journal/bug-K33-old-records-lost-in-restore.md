@@ -16,8 +16,12 @@ those, and `recover` reads all that any aggregator has. At the calculated 0.3 MB
 **Cost.** Up to 1% of each disk.
 
 **Replaced aggregators.** A new aggregator fetched only the last 1,024 records, and a merge deletes the older ones, because their numbers may have been reused. Each now
-fetches those too, newest first and 4 a second, until half of that space is used (`test_restore_keeps_old_records_after_every_aggregator_was_replaced`). Nothing waits for
-that, and a head names only the last 1,024 pages of actions, so older pages are not fetched.
+fetches those too, newest first and 4 a second, until half of that space is used (`test_restore_keeps_old_records_after_every_aggregator_was_replaced`). A head names only
+the last 1,024 pages of actions, so older pages are not fetched.
+
+A replacement of every aggregator in quick succession still lost them. `node remove` of the only aggregator that has them now waits until another has
+(`test_last_aggregator_with_the_old_records_is_removed_once_another_has_them`, which loses 51 of 60 records on 0.5.0). That can take a quarter of a second for each record, and `--force` does not wait.
+`status` does not wait either, because it would stay unhealthy for hours after each replaced disk of a small cluster.
 
 **What remains.** After the loss of the coordinators, only the backup and the aggregators have records. The records since a backup grow without bound and disks do not, so
 a backup that is old enough leaves a reported gap under any limit. The only alternative is to refuse rounds and commands until the operator makes a backup, and the

@@ -16,4 +16,5 @@ It takes the latest, which admits no late site. The first version had [N164](bug
 **Cost.** After such a reboot, an aggregator that does not answer delays the first leader by 1 s. The cutoff then depends on the aggregators' boot clocks.
 
 **What remains.** If every aggregator has restarted too, the argument above holds for all nodes. `test_cutoff_survives_a_clock_step_during_a_reboot_of_all_nodes` is an
-expected failure. A file could carry an aggregator's copy across a restart without a reboot, and was not built.
+expected failure. A file could carry an aggregator's copy across a restart without a reboot, but the leader would not get it. An aggregator answers no call until a leader
+has given it the model, and the leader sets its clock before it answers any request. One that got the model before the reboot polls right after that, and then has the copy in memory.

@@ -12,7 +12,10 @@ count, unless several different ones have it. A round that still disagrees with 
 From feature version 5, `status` also names each kept round of those releases that precedes a merge of diverged logs and fits several different models
 (`test_status_names_a_round_whose_model_a_merge_may_have_changed`).
 
-**What remains.** Such a round is not repaired, and the warning also names correct ones. Nothing that 0.2.0 kept names its model:
+From feature version 6, a coordinator that replays the merge from its log remembers the model that each of its own rounds had before. Replicas can differ in that, so the leader logs
+the repair as `RepairModels` (`test_upgrade_repairs_the_model_of_a_round_if_the_log_still_has_the_merge`, which fails on 0.5.0). It covers only the first merge of diverged logs.
+
+**What remains.** Once a snapshot has replaced that entry, such a round is not repaired, and the warning also names correct ones. Nothing else that 0.2.0 kept names its model:
 
 | Source | Why it does not decide |
 |---|---|
@@ -20,11 +23,10 @@ From feature version 5, `status` also names each kept round of those releases th
 | The sums' files | Renamed tensors have the same bytes |
 | The actions | They show that the restored log opened the round between two recoveries, and omit what each imported. If the first imported the model change, the round is right, and if the second did, it is wrong |
 | The timelines | The second recovery overwrote the end of the common one |
-| The log | Its entries do decide, but only until the next snapshot, and each upgrade takes one. A repair from them was not built |
 
 A guess would give correct rounds a wrong model.
 
 **Test.** `test_state_that_crashed_every_leader_runs_again` now fetches and verifies the round, which fails on 0.3.0. The ambiguous case is the
-expected failure `test_upgrade_repairs_a_wrong_model_with_the_same_slice_count`.
+expected failure `test_upgrade_repairs_a_wrong_model_with_the_same_slice_count`, on the fixture `0.2.0-renamed-upgraded`, which release 0.5.0 has run once.
 
-**Cost.** A cluster that was ever recovered reads those rounds once during its upgrade.
+**Cost.** A cluster that was ever recovered reads those rounds once during its upgrade. One new log entry, and one new field of the state.

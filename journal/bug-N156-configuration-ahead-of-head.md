@@ -15,4 +15,7 @@ before that. A merge treats an event as shared if both logs list it.
 
 **Test.** `test_change_beyond_the_stored_head_has_both_its_effect_and_its_record_or_a_gap` and `merge_revokes_no_operator_for_a_renewal_beyond_an_earlier_head`.
 
-**Cost.** A gap can be reported for a last change that has no action. An unconfirmed action on a round, between the head and a later configuration, is still recorded without its effect.
+**Cost.** A gap can be reported for a last change that has no action.
+
+**Actions on rounds.** That fix recorded an unconfirmed pin, deletion or opening between the head and a later configuration, whose effect only a later head has. A recovery now omits such a record
+(`test_round_action_between_the_stored_head_and_configuration_has_no_record`, which fails on 0.5.0). With `--skip-silent` it keeps it, because a skipped aggregator may still bring the effect, and it reports a gap in any case.

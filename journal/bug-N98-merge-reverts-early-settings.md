@@ -20,5 +20,10 @@ the `Recover` entry, so the entry's effect is unchanged.
 (`merge_keeps_the_drop_counts_of_the_restored_log`). The second also took actions beyond the lost log's stored head, whose values its configuration
 lacks. The simulator's `--restores` showed that.
 
-**What remains.** The aggregators of 0.2.0 stored no actions, and the restored log does not keep the values from before its own changes. If both logs served under
-that release, the restored value stays. `merge_keeps_changes_if_both_logs_served_without_records` is an expected failure.
+**Logs of 0.2.0.** Its aggregators stored no actions, but its coordinators did. The leader therefore takes from the lost log each setting that no action of the restored one has named since they diverged
+(`test_merge_keeps_the_settings_that_only_a_lost_log_without_actions_has_changed`, on a cluster that 0.2.0 wrote, which fails on 0.5.0).
+
+**What remains.** The restored value stays in two cases. `merge_keeps_changes_if_both_logs_served_without_records` is an expected failure.
+
+- Both logs changed the setting. The lost one kept no time of its change, so either order leaves the same disks.
+- The restored log was recovered before. A value may then be a third log's, and the record of a recovery omits what it merged. Taking the lost log's value would revert such a change.

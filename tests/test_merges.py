@@ -73,7 +73,7 @@ def test_copy_that_has_expired_a_round_recovers_it_if_a_merge_has_kept_it(start_
         cluster.run_command("settings", "set", keep_rounds="all").expect_success()
         later_snapshots = save_coordinators(cluster)
     save_file({"a": model["a"]} if is_frozen else model, update_path := tmp_path / "update.safetensors")
-    last_round = cluster.run_round({1: update_path})
+    last_round = cluster.run_round({1: update_path}, min_sites=1)
     period.recover_with_current_nodes()
     if not is_frozen:
         cluster.run_command("round", "pin", 1).expect_success()

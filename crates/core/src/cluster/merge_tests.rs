@@ -304,6 +304,20 @@ fn pin_of_a_diverged_log_overrides_only_the_retention() {
 }
 
 #[test]
+fn merge_keeps_a_round_deleted_that_the_restored_log_has_unpinned() {
+    let [mut lost, _] = build_logs_with_rounds();
+    change_first_round(&mut lost, RoundChange::Pin);
+    let mut restored = copy_fixture(&lost);
+    lost.commit(set_site_timeout(21_000));
+    skip_aggregator(&mut restored);
+    restored.register(0, 1);
+    commit_action(&mut restored, 1, Command::ChangeRound { round: RoundId(1), change: RoundChange::Unpin });
+    expire_first_round(&mut restored);
+    merge_log(&mut restored, &lost);
+    assert!(restored.state.load_manifest(RoundId(1)).is_none());
+}
+
+#[test]
 fn backup_that_has_removed_an_aggregator_recovers_it_from_a_later_merge() {
     let (mut backup, name) = (Fixture::new(2, 5, 2), get_name(4));
     let mut merged = copy_fixture(&backup);

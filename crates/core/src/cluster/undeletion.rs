@@ -4,10 +4,14 @@
 
 use std::sync::Arc;
 
+use serde_json::json;
+
 use super::{Acceptance, ClusterState, Configuration};
 use crate::error::Result;
 use crate::ids::{RoundId, RoundSet};
+use crate::protocol::control::RoundChange;
 use crate::protocol::metadata::MetadataHead;
+use crate::protocol::records::ActionRecord;
 
 impl ClusterState {
     /// Returns whether this suspended log has deleted the round `id`, and the lost log of `head` overrides that.
@@ -16,11 +20,18 @@ impl ClusterState {
     /// pin or for frozen tensors, because this log's aggregators may have deleted their copies.
     pub(super) fn should_undelete(&self, id: RoundId, head: &MetadataHead, other: &Configuration) -> bool {
         let kept = &head.rounds.kept;
-        let is_needed =
-            || head.rounds.pinned.contains(id.0) || other.models.has_needed_frozen_tensors(id, || kept.clone());
+        let is_pinned = || head.rounds.pinned.contains(id.0) && !self.has_own_unpin(id, other);
+        let is_needed = || is_pinned() || other.models.has_needed_frozen_tensors(id, || kept.clone());
         kept.contains(id.0)
             && self.load_summary(id).is_some_and(|summary| summary.is_deleted)
             && (self.timelines.is_prefix_of(&other.timelines) || !self.deleted_rounds.contains(id.0) && is_needed())
+    }
+
+    /// Returns whether this log has unpinned the round `id` since it diverged from `other`. It reads the whole history.
+    fn has_own_unpin(&self, id: RoundId, other: &Configuration) -> bool {
+        let unpin = json!({"round": id, "change": RoundChange::Unpin});
+        let is_own = |action: &ActionRecord| action.entry.is_none_or(|entry| self.has_reached(entry));
+        self.list_diverged_actions(other).iter().any(|action| action.parameters == unpin && is_own(action))
     }
 
     pub(super) fn list_rounds_to_undelete(&self, head: &MetadataHead, other: &Configuration) -> RoundSet {
