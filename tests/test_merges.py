@@ -10,7 +10,9 @@ from tests.support.recovery import (
     restore_block_snapshots,
     restore_coordinators,
     save_coordinators,
+    wait_for_stored_actions,
     wait_for_stored_heads,
+    wait_for_warning,
 )
 from tests.support.reference import assert_same_tensors, generate_vector
 from tests.test_backup import publish_rounds
@@ -117,6 +119,53 @@ def test_merge_drains_the_removed_holders_of_a_later_round(cluster, workload, lo
         cluster.run_command("node", "remove", node).expect_success()
     cluster.wait_until_healthy()
     workload.check_output(cluster.fetch_round(later))
+
+
+def commit_round_on_removed_nodes(cluster, workload):
+    """Returns the period, copies of the coordinators that have removed its stale nodes, and the round."""
+    period = LostPeriod(cluster)
+    for node in period.stale_nodes:
+        cluster.run_command("node", "remove", node).expect_success()
+    workload.run_round(cluster)
+    later_snapshots = save_coordinators(cluster)
+    period.restore_without_current_nodes()
+    return period, later_snapshots, workload.run_round(cluster)
+
+
+def test_copy_that_has_removed_aggregators_keeps_them_if_a_merge_has_kept_them(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=4)
+    period, later_snapshots, round_number = commit_round_on_removed_nodes(cluster, workload)
+    period.recover_with_current_nodes()
+    for node in period.current_nodes:
+        wait_for_stored_actions(cluster, node)
+    restore_coordinators(cluster, later_snapshots)
+    recover_after_all_reports(cluster)
+    assert {node["name"] for node in cluster.get_status()["nodes"]} >= set(period.stale_nodes)
+    for node in period.stale_nodes:
+        cluster.run_command("node", "drain", node, "--wait").expect_success()
+    assert all(map(cluster.get_pid, period.stale_nodes))
+    workload.check_output(cluster.fetch_round(round_number))
+
+
+@pytest.mark.parametrize("is_discarded", [False, True])
+def test_copy_that_has_removed_the_aggregators_of_another_log_does_not_resume(
+    start_cluster, workload, is_discarded
+):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=4)
+    period, later_snapshots, round_number = commit_round_on_removed_nodes(cluster, workload)
+    restore_coordinators(cluster, later_snapshots)
+    expected = f"another log: {', '.join(period.stale_nodes)};"
+    wait_for_warning(cluster, expected)
+    cluster.spawn_nodes(period.current_nodes)
+    cluster.run_command("recover").expect_error(EXIT_REFUSED, expected)
+    if is_discarded:
+        wait_until(lambda: cluster.run_command("recover", "--discard-unrecoverable").exit_code == 0, "recovery")
+        wait_until(lambda: not any(map(cluster.get_pid, period.stale_nodes)), "exit of the removed aggregators")
+    else:
+        restore_coordinators(cluster, period.snapshots)
+        recover_after_all_reports(cluster)
+        workload.check_output(cluster.fetch_round(round_number))
+    workload.check_output(cluster.fetch_round(1))
 
 
 @pytest.mark.parametrize("is_revoked_in_backup", [False, True])

@@ -86,6 +86,9 @@ pub async fn recover_state(
         if reports.has_discarded_changes(&state, &lost_logs) && !options.discard_unrecoverable {
             return Err(Error::new(ErrorCode::Conflict, DISCARDED_CHANGES_MESSAGE));
         }
+        if continuity == Continuity::Unknown && !options.discard_unrecoverable {
+            reports.check_removed_members(&state, &lost_logs)?;
+        }
         let silent = reports.list_silent_aggregators(&state, &lost_logs);
         if !silent.is_empty() && !options.skip_silent {
             let message = format!(

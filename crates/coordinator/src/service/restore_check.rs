@@ -14,7 +14,7 @@ use shardfold_core::ids::{NodeName, RoundId, TimelineId};
 use shardfold_core::leader::Attempt;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::hello::Hello;
-use shardfold_core::protocol::metadata::RecoveryOptions;
+use shardfold_core::protocol::metadata::{PositionReport, RecoveryOptions};
 use shardfold_core::settings::NodeSpec;
 use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
@@ -153,8 +153,15 @@ impl RestoreCheck {
 
     fn is_confirmed(&self) -> bool {
         let (state, reports) = (self.raft_node.storage.machine.read_state(), self.reports.borrow());
-        let has_quorum = match *self.continuity.lock() {
-            _ if self.started_at.elapsed() <= GRACE_PERIOD => false,
+        let (continuity, is_early) = (*self.continuity.lock(), self.started_at.elapsed() <= GRACE_PERIOD);
+        // A removed aggregator that runs gets the time to report.
+        let may_have_removed_member = is_early && !state.get_revocations().removed_nodes.is_empty()
+            || reports.check_removed_members(&state, &[]).is_err();
+        if continuity == Continuity::Unknown && may_have_removed_member {
+            return false;
+        }
+        let has_quorum = match continuity {
+            _ if is_early => false,
             // The copy may predate a removal of aggregators, or be of release 0.4.0. Any one of them then confirms a change.
             Continuity::Unknown => false,
             Continuity::Restarted => reports.has_quorum(&state),
@@ -167,7 +174,13 @@ impl RestoreCheck {
     pub fn build_refusal(&self) -> Error {
         let state = self.raft_node.storage.machine.read_state();
         state.get_suspension().cloned().unwrap_or_else(|| {
-            let (cause, hint) = match *self.continuity.lock() {
+            let (continuity, reports) = (*self.continuity.lock(), self.reports.borrow());
+            if continuity == Continuity::Unknown
+                && let Err(error) = reports.check_removed_members(&state, &[])
+            {
+                return Error { code: ErrorCode::Unavailable, ..error };
+            }
+            let (cause, hint) = match continuity {
                 Continuity::Unknown => {
                     ("run on new or restored data directories, and answer once every aggregator confirms", "")
                 }
@@ -176,7 +189,6 @@ impl RestoreCheck {
                     ", with --trust-disks unless a coordinator runs on a snapshot or a copy of its disk",
                 ),
             };
-            let reports = self.reports.borrow();
             let message = format!(
                 "the coordinators {cause} that their disks are not old copies; start {}, or run `shardfold recover \
                  --skip-silent` if those are lost{hint}",
@@ -196,8 +208,11 @@ impl RestoreCheck {
         match (identity, request) {
             (Some(Identity::Aggregator(node)), Request::PollMetadata(report)) => {
                 let mut changes = self.raft_node.storage.machine.watch_head();
-                check_position_report(&self.raft_node, node, report).await?;
-                self.reports.send_modify(|reports| reports.record_report(node, report));
+                // It is not refused yet, because it would exit, and a recovery may cancel its removal.
+                if !self.record_removed_member(node, report) {
+                    check_position_report(&self.raft_node, node, report).await?;
+                    self.reports.send_modify(|reports| reports.record_report(node, report));
+                }
                 let _ = timeout(Duration::from_millis(LONG_POLL_MS), changes.changed()).await;
                 Ok(Response::Pending)
             }
@@ -215,6 +230,13 @@ impl RestoreCheck {
             }
             _ => Err(self.build_refusal()),
         }
+    }
+
+    /// Only known copies wait for a removed aggregator, so that it cannot delay a restart or a running cluster's merge.
+    fn record_removed_member(&self, node: &str, report: &PositionReport) -> bool {
+        let state = self.raft_node.storage.machine.read_state();
+        let is_copy = *self.continuity.lock() == Continuity::Unknown;
+        is_copy && self.reports.send_if_modified(|reports| reports.record_removed_member(&state, node, report))
     }
 
     /// A recovery outlasts a long poll, so it runs in a task for which each repetition of the request waits.

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{ClusterState, Configuration, FeatureVersion};
+use crate::error::{Error, ErrorCode, Result};
 use crate::failure_domain::has_independent_pair;
 use crate::ids::{NodeName, TimelineId, Version};
 use crate::protocol::metadata::{MetadataHead, PositionReport};
@@ -23,6 +24,8 @@ pub struct PositionReports {
     heads: BTreeMap<NodeName, Option<MetadataHead>>,
     /// The timelines of `PositionReport::assigned`.
     pub assigned_timelines: BTreeSet<TimelineId>,
+    /// See `record_removed_member`.
+    removed_members: BTreeSet<NodeName>,
 }
 
 fn rank_head(head: &MetadataHead) -> (u64, Version) {
@@ -64,6 +67,35 @@ impl PositionReports {
         if report.stored.as_ref().map(rank_head) > known.as_ref().map(rank_head) {
             known.clone_from(&report.stored);
         }
+    }
+
+    /// Returns whether `state` has removed `node`, and another log has kept it as a member. Such a node is not trusted, so
+    /// it suspends nothing and none of its records is read. But it may have the only copies of that log's rounds.
+    pub fn record_removed_member(&mut self, state: &ClusterState, node: &str, report: &PositionReport) -> bool {
+        let is_member = state.revocations.removed_nodes.contains(node)
+            && report.stored.as_ref().is_some_and(|head| !state.has_reached(head.position));
+        self.removed_members.extend(is_member.then(|| node.into()));
+        is_member
+    }
+
+    /// Fails if a recovery from `lost_logs` would leave a node of `record_removed_member` removed.
+    pub fn check_removed_members(
+        &self,
+        state: &ClusterState,
+        lost_logs: &[(MetadataHead, Configuration)],
+    ) -> Result<()> {
+        let later_log = lost_logs.first().filter(|(_, log)| state.timelines.is_prefix_of(&log.timelines));
+        let is_lost = |name: &&NodeName| later_log.is_none_or(|(_, log)| !log.nodes.contains_key(*name));
+        let names: Vec<_> = self.removed_members.iter().filter(is_lost).map(String::as_str).collect();
+        if names.is_empty() {
+            return Ok(());
+        }
+        let message = format!(
+            "the restored copy has removed aggregators that have run with another log: {}; restore a copy from before \
+             their removal, or run `shardfold recover --discard-unrecoverable` to give up what only they have stored",
+            names.join(", ")
+        );
+        Err(Error::new(ErrorCode::Conflict, message))
     }
 
     pub fn remove_report(&mut self, node: &str) {

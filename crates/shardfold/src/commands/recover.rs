@@ -20,7 +20,7 @@ pub struct RecoverArguments {
     /// The coordinators have only restarted, and none runs on a snapshot or a copy of its disk: keep the round numbers and the live round
     #[arg(long, requires = "skip_silent")]
     trust_disks: bool,
-    /// Delete the results of the later rounds that have no readable record, or whose numbers were used again. Accept a copy with unconfirmed changes that an earlier restore has discarded
+    /// Delete the results of the later rounds that have no readable record, or whose numbers were used again. Accept a copy that has discarded changes, or has removed the aggregators of another log
     #[arg(long)]
     discard_unrecoverable: bool,
     /// Authenticate with the cluster's authority.toml, and take only the addresses from the profile
