@@ -14,9 +14,8 @@ A restore of the newer backup and a plain `recover` then deleted it and exited 0
 
 The history's rows never change. If a round's row was written after its deletion, the state holds the manifest until the round is deleted again.
 
-**The same mistake elsewhere.** A merge can also keep an aggregator that one log had removed, because it may have the last copies. Restoring that log's backup removed it again. From feature version 6, a
-lost log with every change of the restored one cancels such a removal. The restored coordinators refuse that aggregator until `recover` has ended, so it may have to be started again. Only a unit test covers this.
+[N187](bug-N187-restored-copy-removes-holders.md) is the same mistake for the removal of an aggregator.
 
-**Test.** `test_copy_that_has_expired_a_round_recovers_it_if_a_merge_has_kept_it` in `tests/test_merges.py`, whose two cases fail on 0.5.0, and the last four tests in `crates/core/src/cluster/merge_tests.rs`.
+**Test.** `test_copy_that_has_expired_a_round_recovers_it_if_a_merge_has_kept_it` in `tests/test_merges.py`, whose two cases fail on 0.5.0, and tests of hot, cold and unpinned rounds in `crates/core/src/cluster/merge_tests.rs`.
 
 **Cost.** A new log entry, and a new field of the state. If every copy is gone, the round is kept and `status` reports it as lost until it is deleted.

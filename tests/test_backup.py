@@ -342,7 +342,9 @@ def test_last_aggregator_with_the_old_records_is_removed_once_another_has_them(s
         cluster.run_command("node", "add", cluster.directory).expect_success()
     for node in replaced_nodes:
         cluster.run_command("node", "drain", node, "--wait").expect_success()
-        cluster.run_command("node", "remove", node, leader_timeout="120s", timeout_seconds=150).expect_success()
+        cluster.run_command(
+            "node", "remove", node, leader_timeout="120s", timeout_seconds=150
+        ).expect_success()
     cluster.kill_nodes(*replaced_nodes)
     restore_coordinators(cluster, snapshots)
     assert recover_after_all_reports(cluster)["missing_rounds"] == []

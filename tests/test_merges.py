@@ -159,8 +159,12 @@ def test_copy_that_has_removed_the_aggregators_of_another_log_does_not_resume(
     cluster.spawn_nodes(period.current_nodes)
     cluster.run_command("recover").expect_error(EXIT_REFUSED, expected)
     if is_discarded:
-        wait_until(lambda: cluster.run_command("recover", "--discard-unrecoverable").exit_code == 0, "recovery")
-        wait_until(lambda: not any(map(cluster.get_pid, period.stale_nodes)), "exit of the removed aggregators")
+        wait_until(
+            lambda: cluster.run_command("recover", "--discard-unrecoverable").exit_code == 0, "recovery"
+        )
+        wait_until(
+            lambda: not any(map(cluster.get_pid, period.stale_nodes)), "exit of the removed aggregators"
+        )
     else:
         restore_coordinators(cluster, period.snapshots)
         recover_after_all_reports(cluster)

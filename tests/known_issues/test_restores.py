@@ -11,6 +11,7 @@ from tests.support.recovery import (
     restore_coordinators,
     save_coordinators,
 )
+from tests.test_merges import commit_round_on_removed_nodes
 
 
 @known_bug("K25", "the earlier disk of a replaced aggregator confirms snapshots")
@@ -71,3 +72,17 @@ def test_restore_keeps_the_number_of_a_round_that_no_aggregator_has_stored(clust
     )
     with check_promise():
         assert shown.last_line["state"] == "aborted"
+
+
+@known_bug("N187", "a copy resumes without the rounds of aggregators that it has removed and that are down")
+def test_restore_keeps_a_round_whose_removed_holders_are_down(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=4)
+    period, later_snapshots, round_number = commit_round_on_removed_nodes(cluster, workload)
+    cluster.kill_nodes(*period.stale_nodes)
+    restore_coordinators(cluster, later_snapshots)
+    cluster.spawn_nodes(period.current_nodes)
+    wait_until(lambda: cluster.run_command("recover").exit_code == 0, "recovery")
+    cluster.spawn_nodes(period.stale_nodes)
+    result = cluster.run_command("round", "show", round_number)
+    with check_promise():
+        assert result.exit_code == 0

@@ -174,7 +174,8 @@ impl RestoreCheck {
     pub fn build_refusal(&self) -> Error {
         let state = self.raft_node.storage.machine.read_state();
         state.get_suspension().cloned().unwrap_or_else(|| {
-            let (continuity, reports) = (*self.continuity.lock(), self.reports.borrow());
+            let continuity = *self.continuity.lock();
+            let reports = self.reports.borrow();
             if continuity == Continuity::Unknown
                 && let Err(error) = reports.check_removed_members(&state, &[])
             {
