@@ -254,8 +254,9 @@ def test_status_names_a_round_whose_model_a_merge_may_have_changed(stored_cluste
 
 @pytest.mark.parametrize("stored_cluster", ["0.2.0-diverged"], indirect=True)
 def test_merge_keeps_the_settings_that_only_a_lost_log_without_actions_has_changed(stored_cluster, tmp_path):
-    """Both logs served under 0.2.0. The lost one set the site timeout, and `max_weight` 9 for site 1 and 6 for site 3.
+    """Both logs served under 0.2.0.
 
+    The lost one set the site timeout, and `max_weight` 9 for site 1 and 6 for site 3.
     The restored one then set 7 for site 2 and 5 for site 3.
     """
     cluster = stored_cluster
