@@ -28,6 +28,7 @@ from support import (
     remove_tied_name,
     wait_until,
 )
+from torch.distributed.checkpoint.state_dict import StateDictOptions, get_model_state_dict
 from torch.distributed.fsdp import FullStateDictConfig, FullyShardedDataParallel, StateDictType, fully_shard
 from torch.distributed.tensor import DTensor, Partial, Replicate, Shard, distribute_tensor, init_device_mesh
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
@@ -197,6 +198,29 @@ def test_fetch_into_refuses_the_post_forward_shards_of_fsdp2(start_ranks):
     with shardfold.LocalCluster(state, [1], coordinators=1) as cluster:
         cluster.connect_operator().publish(state)
         wait_for_results(start_ranks(4, fetch_into_post_forward_shards, cluster.connect_site(1)))
+
+
+def fetch_into_copy_on_first_rank(client):
+    network = fully_shard(torch.nn.Linear(8, 8))
+    options = StateDictOptions(full_state_dict=True, cpu_offload=True)
+    try:
+        client.fetch_into(get_model_state_dict(network, options=options), group=distributed.group.WORLD)
+    except shardfold.InvalidInputError as error:
+        return "temporary copy" in str(error)
+    return False
+
+
+@pytest.mark.xfail(reason="N192: the other ranks return the round", raises=AssertionError, strict=True)
+def test_every_rank_raises_if_one_has_loaded_a_temporary_copy(start_ranks):
+    state = torch.nn.Linear(8, 8).state_dict()
+    with shardfold.LocalCluster(state, [1], coordinators=1) as cluster:
+        cluster.connect_operator().publish(state)
+        first, second = wait_for_results(
+            start_ranks(2, fetch_into_copy_on_first_rank, cluster.connect_site(1))
+        )
+    if not first:
+        pytest.fail("rank 0 did not report the copy")
+    assert second
 
 
 def run_fsdp_site_loop(client, state_directory, is_interrupted):

@@ -3,6 +3,7 @@
 import dataclasses
 import logging
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -384,6 +385,27 @@ def test_each_iteration_without_submit_declines_one_round(operator, client):
         third = open_round(operator, base, max_staleness=1)
     for round in (first, second, third):
         assert [refusal["reason"] for refusal in operator.get_round(round)["refused"]] == ["declined"]
+
+
+def test_iteration_without_submit_declines_the_round_of_a_discarded_update(cluster, operator, client):
+    initial = np.ones(8, np.float32)
+    first = open_round(operator, publish_model(operator, initial), [1, 2], max_staleness=3)
+    with ThreadPoolExecutor(1) as executor, shardfold.SiteLoop(client, initial.copy()) as loop:
+        for _ in range(3):
+            add_delta(loop, 1)
+        next(iter(loop))
+        wait_until(lambda: operator.get_round(first)["offered"])
+        cluster.connect_site(2).decline_round(first)
+        operator.wait_for_round(first)
+        base = operator.publish(initial)["round"]
+        second = open_round(operator, base, max_staleness=3, cutoff=TIMEOUT_SECONDS / 2)
+        next_base = executor.submit(next, iter(loop))
+        wait_until(lambda: operator.get_round(second)["ended_at_ms"])
+        for _ in range(2):  # Without the decline of `second`, the loop waits for a later round.
+            if not next_base.done():
+                operator.abort_round(open_round(operator, base, max_staleness=3))
+        assert next_base.result() == base
+    assert [refusal["reason"] for refusal in operator.get_round(second)["refused"]] == ["declined"]
 
 
 @pytest.mark.parametrize(

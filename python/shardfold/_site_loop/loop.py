@@ -297,11 +297,14 @@ class SiteLoop:
         has_changed = pending_rounds != [update.header.round for update, _ in self._uploads]
         if has_changed or set(pending_rounds) - {None, undecided_round}:
             return None
-        if self._unsubmitted_round and not self._uploads and newest["round"] >= self._unsubmitted_round:
-            with suppress(RefusedError, AbortedError):
-                self._client.decline_round(self._unsubmitted_round)
-            self._unsubmitted_round = None
-            raise TimeoutError
+        if self._unsubmitted_round and not self._uploads:
+            # Its forecast reserved a round for each queued update, and those can have been discarded.
+            self._unsubmitted_round = min(self._unsubmitted_round, forecast_round(newest, [], []).round)
+            if newest["round"] >= self._unsubmitted_round:
+                with suppress(RefusedError, AbortedError):
+                    self._client.decline_round(self._unsubmitted_round)
+                self._unsubmitted_round = None
+                raise TimeoutError
         newest_bases = list_bases(self._client, newest)
         round, bases = forecast_round(newest, newest_bases, pending_rounds)
         if self._unsubmitted_round:
