@@ -10,7 +10,7 @@ A restore of the newer backup and a plain `recover` then deleted it and exited 0
 **Fix.** The new entry `Undelete` gives the round its manifest back, from the aggregators' record, before the later rounds are imported.
 
 - A lost log that has every change of the restored one overrides any deletion.
-- A diverged one overrides only the retention, and only for frozen tensors or for a pin that the restored log has not removed. The restored log's aggregators may have deleted their copies, so any other round would often be kept as lost.
+- A diverged one overrides the retention for a pin that the restored log has not removed, and any deletion for [frozen tensors](bug-N200-merge-reverts-independent-changes.md). The restored log's aggregators may have deleted their copies, so any other round would often be kept as lost.
 
 The history's rows never change. If a round's row was written after its deletion, the state holds the manifest until the round is deleted again.
 

@@ -15,7 +15,9 @@
 2. Coordinators that know that they run on a copy do not resume while a removed aggregator reports a head that the copy lacks. `recover` refuses too, unless it cancels that removal, and names the remedy:
    a copy from before the removal, which merges both logs. Meanwhile the aggregator is not refused, so it keeps running.
 
-**Not built.** Merging the removed aggregator's log. A removal is the remedy for a compromised aggregator, which could then forge a recovery.
+The message of a suspension also advised to start the coordinators on their latest disks, which has the effect of case 2 once the restored log has served. It now says so.
+
+**Not built.** Holding up coordinators that have only restarted: a removed aggregator could then stop the cluster at each restart. Merging the removed aggregator's log. A removal is the remedy for a compromised aggregator, which could then forge a recovery.
 
 **Test.** `test_copy_that_has_removed_aggregators_keeps_them_if_a_merge_has_kept_them` and `test_copy_that_has_removed_the_aggregators_of_another_log_does_not_resume` in `tests/test_merges.py`.
 

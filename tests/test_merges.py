@@ -89,6 +89,47 @@ def test_copy_that_has_expired_a_round_recovers_it_if_a_merge_has_kept_it(start_
         assert_same_tensors(load_file(cluster.fetch_round(round_number, ".safetensors")), model)
 
 
+def test_merge_keeps_a_deleted_round_whose_frozen_tensors_the_lost_log_needs(start_cluster, tmp_path):
+    model = {name: generate_vector([index], 1000) for index, name in enumerate("ab")}
+    save_file(model, model_path := tmp_path / "model.safetensors")
+    save_file({"a": model["a"]}, update_path := tmp_path / "update.safetensors")
+    cluster = start_cluster(model_path, [1], coordinators=1, aggregators=4, slices=1)
+    other_nodes = cluster.list_nodes("aggregator")[:2]
+    cluster.kill_nodes(*other_nodes)
+    cluster.run_command("model", "publish", model_path, freeze="b").expect_success()
+    cluster.start_nodes(*other_nodes)
+    cluster.wait_until_healthy()
+    with lose_changes(cluster) as period:
+        assert cluster.run_round({1: update_path}, min_sites=1) == 2
+    cluster.run_command("model", "publish", model_path, "--new-layout").expect_success()
+    cluster.run_command("round", "delete", 1).expect_success()
+    period.recover_with_current_nodes()
+    assert_same_tensors(load_file(cluster.fetch_round(2, ".safetensors")), model)
+
+
+def test_merge_reopens_no_used_invitation_and_lists_no_removed_cache(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=4)
+    token = cluster.run_command("site", "invite", 7).expect_success()["invitations"][0]["token"]
+    removed_url, added_url = "http://127.0.0.1:1/removed", "http://127.0.0.1:1/added"
+    cluster.run_command("cache", "add", removed_url).expect_success()
+
+    def enroll_site():
+        return cluster.spawn("enroll", token, "--output", cluster.get_output_path(".toml")).wait_for_exit()
+
+    with lose_changes(cluster) as period:
+        enroll_site().expect_success()
+        cluster.run_command("cache", "remove", removed_url).expect_success()
+    cluster.run_command("site", "add", 7).expect_success()
+    cluster.run_command("cache", "add", added_url).expect_success()
+    period.recover_with_current_nodes()
+    listed = str(cluster.run_command("cache", "list").expect_success())
+    assert (removed_url in listed, added_url in listed, enroll_site().exit_code) == (
+        False,
+        True,
+        EXIT_REFUSED,
+    )
+
+
 @pytest.mark.parametrize("lost_log_count", [1, 2])
 def test_merge_drains_the_removed_holders_of_a_later_round(cluster, workload, lost_log_count):
     period = LostPeriod(cluster)

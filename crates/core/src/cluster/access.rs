@@ -245,6 +245,11 @@ impl ClusterState {
         own.first_index = own.first_index.max(other.trusted_cas.first_index);
         own.last_index = own.last_index.max(other.trusted_cas.last_index);
         lost.merge_value(Setting::Gateway, &mut self.access.gateway, other.gateway);
-        lost.merge_value(Setting::Caches, &mut self.access.caches, other.caches);
+        let is_kept = |url: &&String| {
+            let setting = Some(Setting::Cache(url)).filter(|&item| self.timelines.has_change(item));
+            let is_lost = lost.contains(setting.unwrap_or(Setting::Caches));
+            if is_lost { &other.caches } else { &self.access.caches }.contains(*url)
+        };
+        self.access.caches = self.access.caches.union(&other.caches).filter(is_kept).cloned().collect();
     }
 }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use super::tests::{Fixture, build_options, get_name};
 use super::{Command, FeatureVersion, History, MAX_HISTORY_ROUND_COUNT, MemoryHistory, Outcome, TimelineCommand};
+use crate::digest::Digest;
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, TimelineId, Version};
 use crate::protocol::access::AccessChange;
-use crate::protocol::control::RoundChange;
+use crate::protocol::control::{Invitation, NewSite, RoundChange};
 use crate::protocol::metadata::{MetadataHead, PositionReport};
 
 pub(crate) fn copy_fixture(fixture: &Fixture) -> Fixture {
@@ -328,4 +329,51 @@ fn backup_that_has_removed_an_aggregator_recovers_it_from_a_later_merge() {
     merge_log(&mut backup, &merged);
     assert!(backup.state.nodes[&name].is_draining && !backup.state.revocations.removed_nodes.contains(&name));
     assert_eq!(Vec::from_iter(backup.state.iterate_deferred_removals()), [&name]);
+}
+
+/// Returns `restored` after a merge in which the lost log has applied `lost_commands`, and then it `own_commands`.
+fn merge_commands(mut restored: Fixture, lost_commands: Vec<Command>, own_commands: Vec<Command>) -> Fixture {
+    let mut lost = copy_fixture(&restored);
+    lost_commands.into_iter().for_each(|command| lost.commit(command));
+    restored.now_ms += 1;
+    skip_aggregator(&mut restored);
+    own_commands.into_iter().for_each(|command| restored.commit(command));
+    merge_log(&mut restored, &lost);
+    restored
+}
+
+#[test]
+fn merge_keeps_the_changes_of_each_cache() {
+    let change_access = |change| Command::ChangeAccess { caller: Identity::FIRST_OPERATOR, change };
+    let add_cache = |url: &str| change_access(AccessChange::AddCache { url: url.into() });
+    let remove_cache = |url: &str| change_access(AccessChange::RemoveCache { url: url.into() });
+    let mut origin = Fixture::new(1, 2, 2);
+    ["a", "b", "c"].into_iter().for_each(|url| origin.commit(add_cache(url)));
+    let lost_commands = vec![remove_cache("a"), add_cache("d"), add_cache("f")];
+    let merged = merge_commands(origin, lost_commands, vec![remove_cache("b"), add_cache("e"), remove_cache("f")]);
+    assert_eq!(merged.state.list_caches(), ["c", "d", "e"]);
+}
+
+#[test]
+fn merge_reopens_no_used_or_replaced_invitation() {
+    let (site, hash_text) = (SiteId(7), |text: &str| Digest::hash_parts(&[text.as_bytes()]));
+    let add_site = |secret: Option<&str>| {
+        let invitation = secret.map(|secret| Invitation { secret_hash: hash_text(secret), valid_for_ms: 1000 });
+        Command::AddSites(vec![NewSite { site, name: None, max_weight: None, invitation }])
+    };
+    let enroll_site =
+        |secret, key| Command::Enroll { site, secret_hash: hash_text(secret), request_hash: hash_text(key) };
+    for (first, second, expected) in [
+        (enroll_site("old", "key"), add_site(None), [false, false]),
+        (add_site(Some("new")), add_site(None), [false, true]),
+        (add_site(Some("new")), enroll_site("old", "key"), [false, true]),
+        (add_site(None), add_site(None), [true, false]),
+    ] {
+        for (lost_command, own_command) in [(first.clone(), second.clone()), (second, first)] {
+            let mut origin = Fixture::new(1, 2, 2);
+            origin.commit(add_site(Some("old")));
+            let mut merged = merge_commands(origin, vec![lost_command], vec![own_command]);
+            assert_eq!(["old", "new"].map(|secret| merged.apply(enroll_site(secret, "other key")).is_ok()), expected);
+        }
+    }
 }

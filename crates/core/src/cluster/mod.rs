@@ -222,7 +222,10 @@ impl ClusterState {
         }
         self.timelines.admit_command(version, &command)?;
         self.track_lost_retention(&command);
-        let setting_keys = command.list_setting_keys();
+        let mut setting_keys = command.list_setting_keys();
+        if self.has_feature_version(FeatureVersion::V6) {
+            setting_keys.extend(command.list_item_keys());
+        }
         self.apply_command(previous_version, command).inspect(|_| self.record_setting_changes(setting_keys))
     }
 

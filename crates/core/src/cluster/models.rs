@@ -57,20 +57,16 @@ impl Models {
         Some(Model { origin: name.origin, ..self.definitions.get(&name.definition)?.clone() })
     }
 
-    /// Returns whether the round stores the frozen tensors of the current model, or of a later one of the kept rounds.
-    pub(super) fn has_needed_frozen_tensors(
-        &self,
-        id: RoundId,
-        collect_kept_rounds: impl FnOnce() -> RoundSet,
-    ) -> bool {
+    /// Returns the model whose frozen tensors the round `id` stores. The one that the cluster was created with has none.
+    pub(super) fn find_frozen_model(&self, id: RoundId) -> Option<ModelName> {
         let name = self.find_name(id);
-        // The model that the cluster was created with has none.
-        if name.origin != id || self.definitions.get(&name.definition).is_none_or(|model| model.frozen.is_none()) {
-            return false;
-        }
-        let mut later_rounds = collect_kept_rounds();
-        later_rounds.remove_range(..=id.0);
-        name == self.current || later_rounds.iter().any(|later| self.find_name(RoundId(later)) == name)
+        (name.origin == id && self.definitions.get(&name.definition)?.frozen.is_some()).then_some(name)
+    }
+
+    /// Returns whether any of `rounds` after the origin of the model `name` has that model.
+    pub(super) fn has_later_round(&self, name: ModelName, mut rounds: RoundSet) -> bool {
+        rounds.remove_range(..=name.origin.0);
+        rounds.iter().any(|later| self.find_name(RoundId(later)) == name)
     }
 
     fn set_current(&mut self, name: ModelName) {
@@ -135,7 +131,9 @@ impl ClusterState {
 
     /// Returns whether the round stores the frozen tensors of the current model, or of another kept round.
     pub(super) fn has_needed_frozen_tensors(&self, id: RoundId) -> bool {
-        self.models.has_needed_frozen_tensors(id, || self.collect_kept_rounds())
+        let is_needed =
+            |name| name == self.models.current || self.models.has_later_round(name, self.collect_kept_rounds());
+        self.models.find_frozen_model(id).is_some_and(is_needed)
     }
 
     /// Fails if a recovery has given up the round that stores the model's frozen tensors.

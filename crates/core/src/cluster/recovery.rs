@@ -464,6 +464,15 @@ impl ClusterState {
             {
                 site.consecutive_drop_count = own.consecutive_drop_count;
             }
+            if has_forked
+                && order.is_eq()
+                && self.has_feature_version(FeatureVersion::V6)
+                && let Some(own) = self.sites.get_mut(&id).filter(|own| !own.is_revoked && !site.is_revoked)
+            {
+                let setting = Some(Setting::Invitation(id)).filter(|&item| self.timelines.has_change(item));
+                own.merge_invitation(&site, lost.contains(setting.unwrap_or(Setting::Admission(id))));
+                site.merge_invitation(own, true);
+            }
             if order.is_gt() || order.is_eq() && (is_changed || is_readmitted) || !self.sites.contains_key(&id) {
                 self.sites.insert(id, site);
                 self.revocations.site_generations.extend(site_generations.get_key_value(&id));

@@ -22,8 +22,12 @@ pub(super) enum Setting<'a> {
     Schedule,
     Gateway,
     Caches,
+    /// Whether this URL is among the caches. It overrides `Caches`.
+    Cache(&'a str),
     /// A site's name and invitation.
     Admission(SiteId),
+    /// Which invitation a site has. It overrides `Admission`.
+    Invitation(SiteId),
     MaxWeight(SiteId),
     Drain(&'a str),
 }
@@ -41,6 +45,8 @@ impl Setting<'_> {
             Self::Gateway => "gateway".into(),
             Self::Caches => "caches".into(),
             Self::Admission(site) => format!("site/{site}"),
+            Self::Cache(url) => format!("cache/{url}"),
+            Self::Invitation(site) => format!("invitation/{site}"),
             Self::MaxWeight(site) => format!("max_weight/{site}"),
             Self::Drain(node) => format!("drain/{node}"),
         }
@@ -72,6 +78,22 @@ impl Command {
             _ => Vec::new(),
         };
         settings.into_iter().map(Setting::build_key).collect()
+    }
+
+    /// Returns the keys that are recorded from feature version 6, besides `list_setting_keys`.
+    pub(super) fn list_item_keys(&self) -> Vec<String> {
+        match self {
+            Self::ChangeAccess {
+                change: AccessChange::AddCache { url } | AccessChange::RemoveCache { url }, ..
+            } => {
+                vec![Setting::Cache(url).build_key()]
+            }
+            Self::AddSites(sites) => {
+                let invited = sites.iter().filter(|new| new.invitation.is_some());
+                invited.map(|new| Setting::Invitation(new.site).build_key()).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 }
 
@@ -144,6 +166,10 @@ fn overrides_retention(first: &Timelines, second: &Timelines) -> bool {
 }
 
 impl Timelines {
+    pub(super) fn has_change(&self, setting: Setting) -> bool {
+        self.setting_changes.contains_key(&setting.build_key())
+    }
+
     /// Returns whether this log has changed `setting` since it diverged from `other`.
     pub(super) fn has_own_change(&self, setting: Setting, other: &Self) -> bool {
         let change = self.setting_changes.get(&setting.build_key());

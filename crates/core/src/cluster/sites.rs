@@ -44,6 +44,22 @@ impl Site {
         self.invitation.as_ref().is_some_and(|stored| stored.request_hash.is_none() && !stored.has_earlier_key)
     }
 
+    /// Takes the invitation of `other`, which is this site in another log, if `should_replace`. In any case, the result
+    /// has the use and the keys of both.
+    pub(super) fn merge_invitation(&mut self, other: &Self, should_replace: bool) {
+        let (kept, replaced) = if should_replace { (other, &*self) } else { (&*self, other) };
+        self.invitation = kept.invitation.clone().map(|mut kept| {
+            match replaced.invitation.as_ref().filter(|stored| stored.secret_hash == kept.secret_hash) {
+                Some(same) => {
+                    kept.request_hash = kept.request_hash.or(same.request_hash);
+                    kept.has_earlier_key |= same.has_earlier_key;
+                }
+                None => kept.has_earlier_key |= !replaced.is_only_invited(),
+            }
+            kept
+        });
+    }
+
     pub(super) fn shift_invitation(&mut self, step_ms: i64) {
         if let Some(stored) = &mut self.invitation {
             stored.expires_at_ms = stored.expires_at_ms.saturating_add_signed(step_ms);

@@ -266,8 +266,8 @@ impl ClusterState {
         let seen_round = report.stored.as_ref().map_or(self.last_round, |head| head.last_round);
         let message = format!(
             "the cluster is suspended, because the coordinators (last round {}) were restored from a copy that lacks \
-             what {node} has seen (last round {seen_round}); start them on their latest disks, or run `shardfold \
-             recover`",
+             what {node} has seen (last round {seen_round}); run `shardfold recover`, or, only if they have \
+             served nothing since the restore, start them on their latest disks",
             self.last_round
         );
         Error::new(ErrorCode::Unavailable, message)

@@ -10,21 +10,26 @@ use super::{Acceptance, ClusterState, Configuration};
 use crate::error::Result;
 use crate::ids::{RoundId, RoundSet};
 use crate::protocol::control::RoundChange;
-use crate::protocol::metadata::MetadataHead;
+use crate::protocol::metadata::{MetadataHead, RoundSets};
 use crate::protocol::records::ActionRecord;
 
 impl ClusterState {
     /// Returns whether this suspended log has deleted the round `id`, and the lost log of `head` overrides that.
     ///
-    /// One that has every change of this log always does. A diverged one overrides only the retention, and only for a
-    /// pin or for frozen tensors, because this log's aggregators may have deleted their copies.
+    /// One that has every change of this log always does. A diverged one does only for a pin, which overrides just the
+    /// retention, or for the frozen tensors of a round that the merge adds: this log's aggregators may have no copy left.
     pub(super) fn should_undelete(&self, id: RoundId, head: &MetadataHead, other: &Configuration) -> bool {
-        let kept = &head.rounds.kept;
-        let is_pinned = || head.rounds.pinned.contains(id.0) && !self.has_own_unpin(id, other);
-        let is_needed = || is_pinned() || other.models.has_needed_frozen_tensors(id, || kept.clone());
-        kept.contains(id.0)
-            && self.load_summary(id).is_some_and(|summary| summary.is_deleted)
-            && (self.timelines.is_prefix_of(&other.timelines) || !self.deleted_rounds.contains(id.0) && is_needed())
+        let RoundSets { kept, pinned, .. } = &head.rounds;
+        if !kept.contains(id.0) || !self.load_summary(id).is_some_and(|summary| summary.is_deleted) {
+            return false;
+        }
+        let collect_added_rounds = || (kept - self.collect_round_sets().committed) | (pinned - &self.deleted_rounds);
+        self.timelines.is_prefix_of(&other.timelines)
+            || pinned.contains(id.0) && !self.deleted_rounds.contains(id.0) && !self.has_own_unpin(id, other)
+            || other
+                .models
+                .find_frozen_model(id)
+                .is_some_and(|name| other.models.has_later_round(name, collect_added_rounds()))
     }
 
     /// Returns whether this log has unpinned the round `id` since it diverged from `other`. It reads the whole history.
