@@ -238,6 +238,25 @@ def test_skip_frozen_deletes_no_renamed_frozen_tensor(start_cluster, tmp_path):
     cluster.run_command("fetch", directory, "--skip-frozen").expect_success()
 
 
+def test_skip_frozen_deletes_no_frozen_tensor_under_its_tied_name(start_cluster, tmp_path):
+    save_file(MODEL, path := tmp_path / "published.safetensors", {"head": "embed"})
+    cluster, directory = start_cluster(path, [1], aggregators=2, coordinators=1), tmp_path / "site"
+    cluster.run_command("model", "publish", path, freeze="embed").expect_success()
+    save_in_order(
+        directory, {"model.safetensors": {name.replace("embed", "head"): MODEL[name] for name in MODEL}}
+    )
+    for output in (directory, directory / "model.safetensors"):
+        cluster.run_command("fetch", output, "--skip-frozen").expect_error(EXIT_USAGE, '"head"')
+
+
+def test_fetch_replaces_no_checkpoint_with_a_small_part_of_it(cluster, tmp_path):
+    for other_count, exit_code in [(4, EXIT_USAGE), (3, 0)]:
+        others = {f"other{index}": VECTOR for index in range(other_count)}
+        save_file(MODEL | others, tmp_path / "model.safetensors")
+        assert cluster.run_command("fetch", tmp_path).exit_code == exit_code
+        assert set(load_file(tmp_path / "model.safetensors")) == set(MODEL | others if exit_code else MODEL)
+
+
 @pytest.mark.parametrize(
     "live_name", ["q.lora_A.weight", "_orig_mod.q.lora_A.weight", "q.lora_A.local.weight"]
 )

@@ -325,6 +325,40 @@ def test_last_change_of_a_result_is_published_without_an_evaluation(cluster):
     assert grid.run_strategy({}, 1) == {"student": 4}
 
 
+def test_nodes_train_from_arrays_that_a_wrapper_puts_into_their_messages(cluster):
+    class PerNodeArrays(ShardfoldFedAvg):
+        def configure_train(self, server_round, arrays, config, grid):
+            messages = super().configure_train(server_round, arrays, config, grid)
+            for index, message in enumerate(messages):
+                record = build_record({"student": arrays["student"].numpy() + 100 * index})
+                message.content = RecordDict({**message.content, "arrays": record})
+            return messages
+
+    grid = LocalGrid(cluster, lambda arrays: {"student": arrays["student"] + 1})
+    assert grid.run_strategy(build_ones("student"), 2, PerNodeArrays) == {"student": 103}
+
+
+@pytest.mark.parametrize("fraction_evaluate", [0.0, 1.0])
+def test_arrays_that_a_wrapper_only_evaluates_are_not_the_latest_round(cluster, fraction_evaluate):
+    class HalvedEvaluation(ShardfoldFedAvg):
+        def configure_evaluate(self, server_round, arrays, config, grid):
+            record = build_record({"student": arrays["student"].numpy() / 2})
+            return super().configure_evaluate(server_round, record, config, grid)
+
+    class EvaluatingGrid(LocalGrid):
+        def train_model(self, message, context):
+            if message.metadata.message_type != "evaluate":
+                return super().train_model(message, context)
+            evaluated.append(message.content["arrays"]["student"].numpy().flat[0])
+            return Message(RecordDict({"metrics": MetricRecord({"num-examples": 1})}), reply_to=message)
+
+    evaluated, grid = [], EvaluatingGrid(cluster, lambda arrays: {"student": arrays["student"] + 1})
+    strategy = HalvedEvaluation(profile=cluster.operator_profile, fraction_evaluate=fraction_evaluate)
+    strategy.start(grid, build_record(build_ones("student")), 2)
+    assert evaluated == ([1, 1, 1.5, 1.5] if fraction_evaluate else [])
+    assert grid.run_strategy({}, 1) == {"student": 4}
+
+
 def test_arrays_that_a_wrapper_keeps_to_itself_are_not_published(cluster):
     class StudentOnly(ShardfoldFedAvg):
         def configure_train(self, server_round, arrays, config, grid):

@@ -74,7 +74,12 @@ def offload_arrays(
         base_record = fetch_record(client, settings["base"], stored_names)
         model = client.describe_model(settings["base"])
         widened_names = list_widened_names(base_record, model)
-        message.content[settings["arrays-key"]] = base_record
+        # The strategy sends no arrays, so any in the message are those of a wrapper.
+        given = message.content.array_records.get(settings["arrays-key"])
+        if not given:
+            message.content[settings["arrays-key"]] = base_record
+        elif base_record.keys() - given.keys():
+            message.content[settings["arrays-key"]] = ArrayRecord({**base_record, **given})
         reply = call_next(message, context)
         if "round" not in settings or reply.has_error():
             return reply

@@ -29,7 +29,7 @@ from shardfold.flower._records import (
     read_stored_names,
     view_record,
 )
-from shardfold.flower._wrappers import inspect_callers
+from shardfold.flower._wrappers import find_run_arrays, inspect_callers
 from shardfold.optimizer import Optimizer
 from shardfold.views import ModelDescription, RoundView
 
@@ -101,6 +101,8 @@ class ShardfoldFedAvg(FedAvg):
         self._adds_noise = False
         # The frozen arrays of the last mean, before a wrapper added noise to them.
         self._frozen_arrays: dict[str, Array] = {}
+        # The global model, while the latest round has other arrays that a wrapper evaluates.
+        self._superseded_arrays: ArrayRecord | None = None
 
     def start(self, *arguments: Any, **options: Any) -> Result:
         """Runs `FedAvg.start`. `timeout` is each round's cutoff, and its deadline is twice that.
@@ -127,10 +129,12 @@ class ShardfoldFedAvg(FedAvg):
         self._base = round
         self._base_data = {name: array.data for name, array in arrays.items()}
 
+    def _has_base_values(self, arrays: ArrayRecord) -> bool:
+        return self._base_data == {name: array.data for name, array in arrays.items()}
+
     def _publish_if_changed(self, arrays: ArrayRecord) -> int:
         """Returns the committed round that holds `arrays`."""
-        is_unchanged = self._base_data == {name: array.data for name, array in arrays.items()}
-        if self._base is not None and is_unchanged:
+        if self._base is not None and self._has_base_values(arrays):
             view = self._waiting_operator.get_round(self._base)
             if not view["is_deleted"] and not view["is_hidden_from_sites"] and self._base != self._open_round:
                 return self._base
@@ -384,12 +388,21 @@ class ShardfoldFedAvg(FedAvg):
     ) -> Iterable[Message]:
         """Tells the sampled nodes which round to fetch."""
         self._finish_round(arrays)
+        run_arrays = find_run_arrays()
+        is_evaluation_only = bool(
+            self._base is not None
+            and run_arrays
+            and self._has_base_values(run_arrays)
+            and not self._has_base_values(arrays)
+        )
         # A wrapper may have changed the last round's result, which no later call publishes.
         # One that adds or casts arrays undoes that before the next round.
         sizes = {name: len(array.data) for name, array in arrays.items()}
-        if self._base is not None and sizes == {name: len(data) for name, data in self._base_data.items()}:
+        base_sizes = {name: len(data) for name, data in self._base_data.items()}
+        if self._base is not None and sizes == base_sizes and not is_evaluation_only:
             self._publish_if_changed(arrays)
         messages = list(super().configure_evaluate(server_round, ArrayRecord(), config, grid))
+        self._superseded_arrays = run_arrays if messages and is_evaluation_only else None
         if messages:
             settings = self._build_settings(arrays)
             if self._is_order_presumed and not has_evident_order(self._stored_names):
@@ -400,3 +413,10 @@ class ShardfoldFedAvg(FedAvg):
             for message in messages:
                 message.content[RECORD_KEY] = settings
         return messages
+
+    def aggregate_evaluate(self, server_round: int, replies: Iterable[Message]) -> MetricRecord | None:
+        """Makes the global model the latest round again, if the nodes have evaluated other arrays."""
+        arrays, self._superseded_arrays = self._superseded_arrays, None
+        if arrays:
+            self._publish_if_changed(arrays)
+        return super().aggregate_evaluate(server_round, replies)

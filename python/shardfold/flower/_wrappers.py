@@ -7,6 +7,7 @@ import inspect
 import traceback
 from typing import NamedTuple
 
+from flwr.app import ArrayRecord
 from flwr.serverapp import strategy
 
 from shardfold.errors import build_argument_error
@@ -43,3 +44,11 @@ def inspect_callers() -> RunSettings:
         if frame.f_code is strategy.Strategy.start.__code__:
             timeout_seconds = frame.f_locals["timeout"]
     return RunSettings(timeout_seconds, adds_noise)
+
+
+def find_run_arrays() -> ArrayRecord | None:
+    """Returns the global arrays of the `start` that is running, whatever a wrapper passes on."""
+    for frame, _ in traceback.walk_stack(inspect.currentframe()):
+        if frame.f_code is strategy.Strategy.start.__code__:
+            return frame.f_locals.get("arrays")
+    return None

@@ -34,7 +34,7 @@ use self::local::{has_layout, open_reference};
 pub(crate) use self::transfer::get_key;
 use self::transfer::{Destination, PIN_RENEWAL_INTERVAL, Transfer};
 use crate::client::{Client, expect_response};
-use crate::files::{StagedOutput, bind_targets, check_skipped_tensors, lock_output};
+use crate::files::{StagedOutput, bind_targets, check_replaced_tensors, lock_output};
 use crate::model::append_frozen_tensors;
 use crate::parallel::run_blocking;
 use crate::progress::{Phase, Progress};
@@ -155,8 +155,9 @@ impl Client {
         let (path, mut model) = (output.to_owned(), self.get_model().await?.apply_result_dtypes(RoundKind::Average));
         let skipped = model.frozen.take_if(|_| should_skip_frozen);
         run_blocking(move || {
-            StagedOutput::check_path(&path, &model.build_full_layout())?;
-            skipped.map_or(Ok(()), |frozen| check_skipped_tensors(&path, &model.layout, &frozen.layout))
+            let layout = model.build_full_layout();
+            StagedOutput::check_path(&path, &layout)?;
+            check_replaced_tensors(&path, &layout, skipped.as_ref().map(|frozen| &*frozen.layout))
         })
         .await
     }
@@ -173,7 +174,7 @@ impl Client {
         let skipped = result.model.frozen.clone().filter(|_| result.is_skipping_frozen());
         let output_lock = lock_output(output).await;
         let open_output = move || {
-            skipped.map_or(Ok(()), |frozen| check_skipped_tensors(&path, &layout, &frozen.layout))?;
+            check_replaced_tensors(&path, &layout, skipped.as_ref().map(|frozen| &*frozen.layout))?;
             let mut staged = StagedOutput::open(&path, &layout, round, content_id)?;
             staged.output_lock = Some(output_lock);
             Ok(staged)

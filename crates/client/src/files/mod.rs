@@ -22,7 +22,7 @@ mod ties;
 mod walk;
 mod zip_saves;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt::Display;
 use std::path::Path;
 
@@ -51,8 +51,37 @@ pub(crate) fn check_latest_save(path: &Path) -> Result<()> {
     checkpoint::CheckpointDirectory::scan(path)?.check_later_saves()
 }
 
+/// Fails if writing `layout` to `path` would lose tensors that it does not replace. `skipped` has the frozen ones that it omits.
+pub(crate) fn check_replaced_tensors(path: &Path, layout: &Layout, skipped: Option<&Layout>) -> Result<()> {
+    match skipped {
+        Some(skipped) => check_skipped_tensors(path, layout, skipped),
+        None if path.is_dir() => check_partial_model(path, layout),
+        None => Ok(()),
+    }
+}
+
+/// Fails if `layout` is a small part of a checkpoint. One with a few more tensors can be a download with buffers and tied
+/// copies, or a save of the previous layout.
+fn check_partial_model(path: &Path, layout: &Layout) -> Result<()> {
+    let directory = checkpoint::CheckpointDirectory::scan(path)?;
+    if directory.is_fetched() {
+        return Ok(());
+    }
+    let names: HashSet<_> = directory.list_replaced_tensors(layout)?.into_iter().collect();
+    let (model_count, held_count) =
+        (layout.tensors.len(), names.iter().filter(|name| !layout.metadata.contains_key(*name)).count());
+    if 2 * model_count >= held_count || !layout.tensors.iter().all(|tensor| names.contains(&tensor.name)) {
+        return Ok(());
+    }
+    let cause = format!(
+        "the cluster's model is only {model_count} of the {held_count} tensors of its checkpoint, and fetch would delete \
+         the others; fetch into another directory, or delete the checkpoint"
+    );
+    Err(build_file_error(path, cause))
+}
+
 /// Fails if writing `layout` to `path` would delete or hide one of the `skipped` tensors.
-pub(crate) fn check_skipped_tensors(path: &Path, layout: &Layout, skipped: &Layout) -> Result<()> {
+fn check_skipped_tensors(path: &Path, layout: &Layout, skipped: &Layout) -> Result<()> {
     let directory = checkpoint::CheckpointDirectory::scan(path)?;
     let mut replaced_names = if path.is_dir() {
         directory.list_replaced_tensors(layout)?
@@ -63,14 +92,19 @@ pub(crate) fn check_skipped_tensors(path: &Path, layout: &Layout, skipped: &Layo
     };
     let hidden_name = directory.find_pickled_weights(layout).filter(|_| replaced_names.is_empty());
     // The name of an updated tensor can end with that of a frozen one.
-    let updated_names: std::collections::HashSet<_> = layout.tensors.iter().map(|tensor| &tensor.name).collect();
+    let updated_names: HashSet<_> = layout.tensors.iter().map(|tensor| &tensor.name).collect();
     replaced_names.retain(|name| !updated_names.contains(name));
     let may_be_renamed = if path.is_dir() {
         !directory.is_fetched()
     } else {
         !is_flat_file(path) && path.with_file_name("config.json").exists()
     };
-    let effect = match (checkpoint::find_common_name(&replaced_names, skipped), hidden_name) {
+    let skipped_names: HashSet<_> = skipped.tensors.iter().map(|tensor| &tensor.name).collect();
+    let is_tied_to_skipped =
+        |name: &&String| layout.metadata.get(*name).is_some_and(|stored| skipped_names.contains(stored));
+    let frozen_name = checkpoint::find_common_name(&replaced_names, skipped)
+        .or_else(|| replaced_names.iter().find(is_tied_to_skipped).map(String::as_str));
+    let effect = match (frozen_name, hidden_name) {
         (Some(name), _) => format!("delete its frozen tensors, such as {name:?}"),
         (None, Some(name)) => format!("hide the frozen tensors in {name}"),
         (None, None) => match replaced_names.iter().find(|name| !layout.metadata.contains_key(*name)) {
