@@ -541,6 +541,8 @@ def run_fsdp1_site(client, round):
     state, group = network.state_dict(), distributed.group.WORLD
     with pytest.raises(shardfold.InvalidInputError, match="temporary copy"):
         client.fetch_into(dict(state), group=group)
+    with pytest.raises(shardfold.InvalidInputError, match="temporary copy"):
+        shardfold.SiteLoop(client, state, group=group)
     mesh = init_device_mesh("cpu", (2,))
     sharded = FullyShardedDataParallel(torch.nn.Linear(8, 8), device_id=torch.device("cpu"), device_mesh=mesh)
     FullyShardedDataParallel.set_state_dict_type(sharded, StateDictType.SHARDED_STATE_DICT)
