@@ -3,7 +3,7 @@
 //! Applying an entry only buffers its records, because the log can produce them again. They are written before each
 //! snapshot. Invariant: the file has every record up to its `complete_version`, which no stored snapshot exceeds.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Bound;
 use std::path::Path;
 use std::sync::{Arc, Weak};
@@ -51,17 +51,28 @@ pub struct HistoryRow {
     parts: Vec<ByteBuf>,
 }
 
-/// The versions of the written rows. A damaged page of the file can hide keys from a scan, without any error.
+/// The keys of the written rows. A damaged page of the file can hide keys from a scan, without any error.
 #[derive(Default)]
 struct RowVersions {
-    all: VersionSet,
     actions: VersionSet,
+    /// The rounds of one eviction share a version.
+    rounds: BTreeSet<(u64, u64)>,
 }
 
 impl RowVersions {
     fn insert_key(&mut self, (version, round): (u64, u64)) {
-        self.all.insert(version);
-        self.actions.extend((round == ACTION_ROUND.0).then_some(version));
+        if round == ACTION_ROUND.0 {
+            self.actions.insert(version);
+        } else {
+            self.rounds.insert((version, round));
+        }
+    }
+
+    /// Returns the first `limit` keys of actions and the first `limit` keys of rounds after the key `after`.
+    fn list_later_keys(&self, after: RowKey, limit: usize) -> Vec<(u64, u64)> {
+        let actions = list_later_versions(&self.actions, after.0, limit);
+        let rounds = self.rounds.range((Bound::Excluded((after.0.0, after.1.0)), Bound::Unbounded)).take(limit);
+        actions.into_iter().map(|version| (version, ACTION_ROUND.0)).chain(rounds.copied()).collect()
     }
 }
 
@@ -195,9 +206,9 @@ impl HistoryFile {
     }
 
     fn scan_rows(&self, after: RowKey, max_bytes: usize) -> Result<Vec<HistoryRow>, redb::Error> {
-        let expected = list_later_versions(&self.row_versions.lock().all, after.0, MAX_BATCH_ROW_COUNT);
+        let expected = self.row_versions.lock().list_later_keys(after, MAX_BATCH_ROW_COUNT);
         let transaction = self.database.begin_read()?;
-        let (mut rows, mut byte_count, mut last_version) = (Vec::new(), 0, u64::MAX);
+        let (mut rows, mut byte_count, mut last_key) = (Vec::new(), 0, (u64::MAX, u64::MAX));
         let (table, index) = (transaction.open_table(ROW_TABLE)?, transaction.open_table(INDEX_TABLE)?);
         for entry in table.range((Bound::Excluded((after.0.0, after.1.0)), Bound::Unbounded))? {
             let (key, parts) = entry?;
@@ -208,13 +219,15 @@ impl HistoryFile {
             byte_count += row.parts.iter().map(|part| part.len()).sum::<usize>();
             rows.push(row);
             if byte_count >= max_bytes || rows.len() == MAX_BATCH_ROW_COUNT {
-                last_version = key.value().0;
+                last_key = key.value();
                 break;
             }
         }
-        let is_hidden = |&version: &u64| version <= last_version && rows.iter().all(|row| row.key.0.0 != version);
+        let is_hidden = |&key: &(u64, u64)| key <= last_key && rows.iter().all(|row| (row.key.0.0, row.key.1.0) != key);
         match expected.into_iter().find(is_hidden) {
-            Some(version) => Err(redb::Error::Corrupted(format!("the rows of version={version} are missing"))),
+            Some((version, round)) => {
+                Err(redb::Error::Corrupted(format!("the row of version={version}, round={round} is missing")))
+            }
             None => Ok(rows),
         }
     }
@@ -400,6 +413,26 @@ mod tests {
     }
 
     #[test]
+    fn scan_for_a_backup_fails_if_a_damaged_page_hides_one_round_of_an_eviction() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = write_actions(directory.path());
+        let build_row = |round| HistoryRow { key: (Version(4), RoundId(round)), parts: vec![encode_part(&round)] };
+        file.import_rows((1..=3).map(build_row).collect());
+        let mut keys = vec![RowKey::default()];
+        while let Some(row) = file.scan_rows(keys[keys.len() - 1], 1).unwrap().pop() {
+            keys.push(row.key);
+        }
+        assert_eq!(keys.len(), 7);
+        let transaction = file.database.begin_write().unwrap();
+        transaction.open_table(ROW_TABLE).unwrap().remove((4, 2)).unwrap();
+        transaction.commit().unwrap();
+        for (after, max_bytes) in [(RowKey::default(), usize::MAX), ((Version(4), RoundId(1)), 1)] {
+            let error = file.scan_rows(after, max_bytes).unwrap_err();
+            assert!(error.to_string().contains("version=4, round=2 is missing"), "{error}");
+        }
+    }
+
+    #[test]
     fn scan_for_a_backup_fails_if_a_damaged_page_hides_a_row() {
         let directory = tempfile::tempdir().unwrap();
         let file = write_actions(directory.path());
@@ -408,6 +441,6 @@ mod tests {
         let transaction = file.database.begin_write().unwrap();
         transaction.open_table(ROW_TABLE).unwrap().remove((2, ACTION_ROUND.0)).unwrap();
         transaction.commit().unwrap();
-        assert!(scan_rows().unwrap_err().to_string().contains("version=2 are missing"));
+        assert!(scan_rows().unwrap_err().to_string().contains("version=2, round=0 is missing"));
     }
 }
