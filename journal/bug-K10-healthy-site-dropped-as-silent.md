@@ -15,4 +15,12 @@
 | Before 0.5.0 | Two of 200 x 4 MB with 0.5% loss |
 | Before 0.5.0 | Two of 200 x 4 MB with 1% loss and a lost aggregator |
 
+On 0.5.0, one of four sites then got a fault during its upload, with the same site timeout. None was dropped as silent.
+
+| Fault of that site | Runs | Result |
+|---|---|---|
+| 5 to 40% of its packets lost in both directions | 9 | Not dropped within 60 s |
+| A sudden queue of 2 to 7 s on its uplink | 7 | Not dropped within 60 s |
+| Every packet lost for 3.6 to 7.2 s | 11 | One `dropped_unreachable`, after an outage of 7 s. Only an outage of under half the timeout is certain to be tolerated |
+
 **Test.** None, because no run has repeated it. A run that passes does not show that the bug is gone.

@@ -18,7 +18,8 @@ A probe that also asks whether its peer leads did not help, and was undone.
 
 **Second fix.** Before it asks for the leadership, a follower waits four more round trips of that client's connection, and the leader counts a completed handshake as a contact.
 The client's own probe of the leader arrives in that time. Early timeouts still lead to a relay, which by calculation is faster than another dial.
-Beyond a gateway or a proxy, the follower sees only the last hop's round trip, so such a site can still move the leadership.
+Beyond a gateway or a proxy, the follower sees only the last hop's round trip, so such a site can still move the leadership
+(the expected failure `test_uplink_queue_beyond_a_gateway_moves_no_leadership`).
 
 **What remains.** The fix is partial. `test_site_offers_through_an_uplink_with_a_queue_of_11_seconds` took 104 to 110 s with its setup in six runs. In an independent review,
 by a model, the offer needed over 120 s in 1 of 15 runs on a loaded machine, without any handover.

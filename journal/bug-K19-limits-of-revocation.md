@@ -21,6 +21,8 @@ revocation. An upload cannot be accepted without the leader. By the code, the sa
 The log cannot tell a profile that the operator delivered from one that it kept. Revoking all would lock out every site that a departing
 administrator had enrolled. `operator revoke` lists them (`test_revoking_an_operator_lists_the_credentials_that_it_issued`). Abuse needs a malicious operator.
 
+`test_revoking_an_operator_revokes_the_profiles_that_it_issued` is the expected failure.
+
 ## Renewal leaves a site's or a node's previous certificate valid
 
 Sites and nodes renew by themselves, and several processes use copies of one file: a site's ranks, or a read-only secret whose renewed copy is not deployed

@@ -83,4 +83,6 @@ Each case has two histories that leave every running machine the same state. A p
 
 The first is the expected failure `test_snapshots_keep_a_change_when_a_replaced_disk_returns`. To refuse it, a restart must wait for every aggregator, or an
 aggregator on an empty disk must never confirm a change, so that two lost disks of three would end the cluster. To refuse the second, a leader must stop whenever two
-domains are down, however many work. Clocks do not help, because a pause can last as long as the lost history. No test can stage it on one machine.
+domains are down, however many work. Clocks do not help, because a pause can last as long as the lost history.
+`test_resumed_memory_keeps_a_change_that_only_stopped_aggregators_have` is its expected failure: a paused process stands for the snapshot, and a duplicate for the lost history.
+The third case needs release 0.4.0's program, and has no test.

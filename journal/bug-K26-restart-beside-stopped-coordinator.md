@@ -13,7 +13,8 @@ A saw its peers fall silent and B return, in both. Serving is right in the first
 The aggregators cannot decide it either: they store no offer or decline, and C may only be cut off from them. Time separates the two only if B
 returns within A's lease of 900 ms, and would make safety depend on clocks. So B waits. Five coordinators tolerate this case.
 
-A restart of all coordinators with silent aggregators in two failure domains has the same form: those may be the only ones that saw a later state.
+A restart of all coordinators with silent aggregators in two failure domains has the same form: those may be the only ones that saw a later state
+(the expected failure `test_round_is_readable_after_a_restart_with_two_failure_domains_down`).
 
 **Fixed: five coordinators.** With one dead and a leader that reached only one peer, the cluster stalled until the network healed: the leader's
 heartbeats kept that peer from voting in the majority that it formed with the other two. A coordinator that has reached no majority for over 2 s now sends no

@@ -16,3 +16,9 @@ The test sends no progress reports, which the simulator covers. It missed [N148]
 **Not built.** Catching the panic helps only if the leader can then leave the state that causes it. Aborting the live round would cover
 [K4](bug-K4-model-changed-by-recovery.md), whose cause is fixed. For any other state, a leader that restarts at each tick serves no more than one
 that exits. The bug stays open, because a search is no proof.
+
+Nor would it be safe everywhere: a panic can leave the leader's reports half updated, and building a new leader restarts every timer. One request that panics each second, such as a
+monitor's `status`, would then stall every round without any exit that shows it.
+
+**Test.** `test_round_is_readable_while_the_leader_panics_on_the_live_round` in tests/known_issues/test_coordinators.py is an expected failure. A failpoint makes each leader panic
+before an acceptance. Two of three coordinators exit in turn, and no committed round can be fetched. It shows the effect, and no real trigger.

@@ -13,3 +13,6 @@ concurrent commands, so `node add` now locks its directory. Commands on differen
 **Test.** tests/test_firewalls.py, `test_added_aggregator_has_the_failure_domain_of_a_member_on_its_host`, and tests/test_node_add.py.
 
 **Cost.** A host changes its domain only after its aggregators are removed.
+
+**Open.** The check is in the client, because the nodes of a local cluster share a host on purpose. The expected failure is
+`test_additions_from_copies_of_the_directory_give_one_host_one_failure_domain` in tests/known_issues/test_concurrent_commands.py.

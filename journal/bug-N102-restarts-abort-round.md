@@ -11,3 +11,5 @@
 **Test.** `test_two_restarts_abort_no_round_that_fits`.
 
 **Cost.** As in 0.4.0, a round waits for an aggregator that never stops restarting if its slices fit nowhere else. `status` names it.
+
+**Open.** That wait has no bound. `test_round_ends_while_an_aggregator_keeps_restarting_beside_a_full_disk` in tests/known_issues/test_disk_space.py is the expected failure.

@@ -12,3 +12,6 @@
 
 **Cost.** An only slice still moves once for such a site. A last site is dropped if two aggregators lose its large packets. A quarter of the sites, and at least two,
 can still exclude aggregators in turn, as they must if several aggregators lose large packets.
+
+**Open.** The last site's reports are the same whether its own path or two aggregators lose its packets.
+`test_slices_leave_two_aggregators_that_lose_the_large_packets_of_the_last_site` in tests/known_issues/test_lost_packets.py is the expected failure.

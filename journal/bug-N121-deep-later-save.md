@@ -14,3 +14,5 @@ A search without any limit was rejected: a link to a shared file system would ma
 **Test.** `test_later_save_is_refused` and `test_search_for_later_saves_ends_in_a_deep_data_set` in tests/test_checkpoint_directories.py.
 
 **Cost.** Up to 20,000 more entries are listed. A later copy of the model that is deeper, as in an experiment tracker's directory, now needs the file's name.
+
+**Open.** A save beyond that limit is not noticed. The expected failure is in tests/known_issues/test_later_saves.py.

@@ -15,3 +15,5 @@ every save with a reference adapter, as in [M27](bug-M27-named-adapter.md).
 **Test.** `test_adapter_that_is_saved_after_an_unchanged_fetch_is_refused` in tests/test_checkpoint_directories.py.
 
 **Cost.** One local copy of the adapter.
+
+**Open.** That case is an expected failure in tests/known_issues/test_later_saves.py.

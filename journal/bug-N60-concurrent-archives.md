@@ -15,3 +15,5 @@ A test of this fix, by a model, found that the loser's optimizer state stayed be
 `test_archive_that_loses_a_race_leaves_no_state` in tests/test_archive_state.py.
 
 **Cost.** One more request. On a store without conditional writes, the time between the last check and the completion stays unprotected.
+
+**Open.** Such a store has no request that could close that interval. The expected failure is in tests/known_issues/test_concurrent_commands.py.

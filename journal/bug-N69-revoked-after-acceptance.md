@@ -12,3 +12,6 @@
 
 **Cost.** A revoked certificate can learn that a recent round accepted its site. A `submit` that is restarted after the revocation still
 exits 3.
+
+**Open.** That restart needs the model and a repeated offer before its first heartbeat, and a revoked certificate gets neither.
+`test_submit_that_is_restarted_after_its_revocation_learns_of_the_commit` in tests/known_issues/test_keys.py is the expected failure.

@@ -13,4 +13,4 @@ the configuration is as new as the weights, which it is not after a fetch.
 which fail with 0.4.0.
 
 **Cost.** A save of several adapters that was copied without its times is refused, because the copy's order looks like a later save. Name the file.
-`submit DIR` lists three levels of the directory. A deeper save, or one as `.distcp` files, is still not noticed.
+[N121](bug-N121-deep-later-save.md) covers deeper saves, and [N101](bug-N101-later-distcp-save.md) `.distcp` files.

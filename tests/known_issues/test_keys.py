@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from tests.support.command import wait_until
+from tests.support.command import EXIT_REFUSED, wait_until
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.workload import Workload
 from tests.test_keys import copy_file, rotate_ca, wait_for_outdated
@@ -23,6 +23,35 @@ def test_renewal_revokes_the_previous_certificate_of_a_site(cluster):
     result = cluster.run_command("round", "list", profile=previous_profile)
     with check_promise():
         assert result.exit_code != 0
+
+
+@known_bug("K19", "a profile that a revoked operator issued stays valid")
+def test_revoking_an_operator_revokes_the_profiles_that_it_issued(cluster):
+    former_profile, issued_profile = cluster.get_output_path(".toml"), cluster.get_output_path(".toml")
+    cluster.run_command("operator", "add", "former", output=former_profile).expect_success()
+    cluster.run_command(
+        "operator", "add", "deputy", output=issued_profile, profile=former_profile
+    ).expect_success()
+    cluster.run_command("operator", "revoke", "former").expect_success()
+    result = cluster.run_command("round", "list", profile=issued_profile)
+    with check_promise():
+        assert result.exit_code != 0
+
+
+@known_bug("N69", "a `submit` that is restarted after its revocation exits 3 although its update commits")
+def test_submit_that_is_restarted_after_its_revocation_learns_of_the_commit(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites)
+    round_number = cluster.open_round(pass_size=1)
+    submits = workload.start_submits(cluster, round_number, [1, 2])
+    wait_until(lambda: 1 in cluster.show_round(round_number)["accepted"], "the acceptance of site 1")
+    submits.pop(1).kill()
+    cluster.run_command("site", "revoke", 1).expect_success()
+    workload.start_submits(cluster, round_number, [3, 4])
+    assert cluster.wait_for_commit(round_number)["accepted"] == workload.sites
+    result = workload.start_submit(cluster, 1, round_number).wait_for_exit()
+    assert result.exit_code in (0, EXIT_REFUSED), result
+    with check_promise():
+        assert result.exit_code == 0
 
 
 @known_bug("K19", "an aggregator that is cut off from the leader serves a revoked site")

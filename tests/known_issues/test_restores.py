@@ -1,7 +1,11 @@
 """What a restore of the coordinators can still lose."""
 
+import contextlib
+import signal
+
 from tests.support.command import wait_until
 from tests.support.disks import restore_disk, save_disk
+from tests.support.duplicates import FloatingAddress, choose_free_port, start_duplicate
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.recovery import (
     LostPeriod,
@@ -10,6 +14,7 @@ from tests.support.recovery import (
     restore_block_snapshots,
     restore_coordinators,
     save_coordinators,
+    wait_for_silent_aggregators,
 )
 from tests.test_merges import commit_round_on_removed_nodes
 
@@ -27,6 +32,35 @@ def test_snapshots_keep_a_change_when_a_replaced_disk_returns(start_cluster, wor
     restore_block_snapshots(cluster, snapshots)
     cluster.start_nodes("aggregator-0", "aggregator-1")
     result = cluster.run_command("round", "list", site=1)
+    with check_promise():
+        assert result.exit_code != 0
+
+
+@known_bug("K25", "a coordinator that resumes its earlier memory checks no aggregator")
+def test_resumed_memory_keeps_a_change_that_only_stopped_aggregators_have(start_cluster, workload):
+    """The paused process stands for the snapshot, and a duplicate for the later history."""
+    cluster, node = start_cluster(workload.model_path, workload.sites, coordinators=1), "coordinator-0"
+    aggregators = cluster.list_nodes("aggregator")
+    stale_nodes, current_nodes = aggregators[:2], aggregators[2:]
+    with contextlib.closing(FloatingAddress(cluster, node)) as address:
+        cluster.wait_until_healthy()
+        snapshot_directory = save_disk(cluster, node)
+        cluster.signal_node(node, signal.SIGSTOP)
+        cluster.kill_nodes(*aggregators)
+        address.target_port = choose_free_port()
+        duplicate = start_duplicate(cluster, node, snapshot_directory, address.target_port)
+        starts = cluster.spawn_nodes(current_nodes)
+        wait_for_silent_aggregators(cluster, stale_nodes)
+        cluster.run_command("recover", "--skip-silent").expect_success()
+        cluster.run_command("site", "revoke", 1).expect_success()
+        for start in starts:
+            start.wait_for_exit()
+        cluster.kill_nodes(*current_nodes)
+        duplicate.kill()
+        address.target_port = address.node_port
+        cluster.signal_node(node, signal.SIGCONT)
+        cluster.spawn_nodes(stale_nodes)
+        result = cluster.run_command("round", "list", site=1)
     with check_promise():
         assert result.exit_code != 0
 
