@@ -211,9 +211,10 @@ impl LiveState {
     pub fn find_lost_input(&mut self, round: &Round, aggregators: &Aggregators, now: u64) -> Option<String> {
         let inputs = self.iterate_inputs(round).filter(|input| {
             let id = input.name.round;
-            aggregators
-                .iterate_entries()
-                .all(|(_, entry)| entry.is_up() && (id == self.round || entry.cold.has_indexed(id)))
+            // A silence restarts the confirmation, because the report that ends it may predate a copy.
+            aggregators.iterate_entries().all(|(_, entry)| {
+                entry.is_up() && !entry.is_report_overdue(now) && (id == self.round || entry.cold.has_indexed(id))
+            })
         });
         let is_lost = |&(key, digest): &_| aggregators.iterate_valid_copies(key, digest).next().is_none();
         let lost_key = inputs.flat_map(iterate_digests).find(is_lost).map(|(key, _)| key);

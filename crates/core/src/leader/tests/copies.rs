@@ -125,10 +125,11 @@ fn keep_the_round_while_a_silent_aggregator_may_have_received_the_base() {
         script.is_starved = true;
     }
     harness.run_for(1000);
-    for (is_silent, duration_ms) in [(true, 10_000), (false, 1000)] {
+    // The first reports after the silence may have waited in the network.
+    for (is_silent, duration_ms, is_live) in [(true, 10_000, true), (false, 1000, true), (false, 5000, false)] {
         harness.scripts[1].is_silent = is_silent;
         harness.run_for(duration_ms);
-        assert_eq!(harness.fixture.get_round().is_live(), is_silent);
+        assert_eq!(harness.fixture.get_round().is_live(), is_live);
     }
 }
 
