@@ -10,7 +10,8 @@ operator requests, cause no panic.
 
 **Random requests.** `core` checks for overflow in releases too. `no_request_or_merged_state_makes_the_leader_panic` therefore drives the leader with random requests that have
 values at their limits, restores and merges. Of 1,000 seeds, 7 panicked at two indexes in `leader/copies.rs`: an aggregator reported a lost log's sum that had the name of a
-current one and a higher slice index. That needs equal update digests under two slice counts, and was not shown on real processes. The leader now ignores such a sum.
+current one and a higher slice index. That needs equal update digests under two slice counts. The leader now ignores such a sum.
+With a copy of a kept sum's file under slice index 7, two of three coordinators of 0.4.0 exited in turn, and none of 0.5.0. The same with a live round's sum made neither release panic.
 The test sends no progress reports, which the simulator covers. It missed [N148](bug-N148-merge-leaves-no-slices.md).
 
 **Not built.** Catching the panic helps only if the leader can then leave the state that causes it. Aborting the live round would cover

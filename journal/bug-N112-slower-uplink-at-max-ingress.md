@@ -1,6 +1,6 @@
 # N112: a site with a slower uplink was dropped as slow while the aggregators were at `max_ingress`
 
-**Found by** simulator seed 16569. No run on real processes has shown it, and none has tried to.
+**Found by** simulator seed 16569. Two runs of 0.4.0 on real processes did not show it: 53 sites of 2 MB with uplinks of 4.8 to 19 Mbit/s, and two aggregators at 600 or 900 kB/s.
 
 **Symptom.** Three healthy sites got `dropped_slow` in the overtime. Their uplinks carry 300 bytes/s, and the median site's 900. An update takes them 2.9 s, and their allowance was 5.8 s.
 Both aggregators had full links, with 53 sites.
