@@ -22,4 +22,4 @@ The expected failure for a policer is in tests/known_issues/test_slow_links.py.
 
 **Cost.** A field in the reports. A slow site gets the overtime if it begins to send only after all others are accepted.
 
-**Related.** [N114](bug-N114-slow-reason-without-overtime.md) has the same limit.
+**Related.** [N114](bug-N114-slow-reason-without-overtime.md) has the same limit. [N186](bug-N186-several-last-sites-behind-slow-links.md) extends the fix, and the limit, to more than two sites.

@@ -54,6 +54,23 @@ def test_site_that_sends_alone_over_slow_aggregator_links_has_its_allowance(
     workload.check_commit(cluster, round_number, submits)
 
 
+def test_several_last_sites_have_the_overtime_when_the_aggregator_links_slow_down(start_cluster, workload):
+    """Five sites have sent, and stay connected. The others need over 25 s, against a deadline of 15 s."""
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    aggregators = cluster.list_nodes("aggregator")
+    limit_ingress(cluster, aggregators, None)
+    opened_at = time.monotonic()
+    round_number = cluster.open_round(cutoff="15s", deadline="15s", max_overtime="5m")
+    submits = workload.start_submits(cluster, round_number, workload.sites[:5])
+    for submit in submits.values():
+        submit.wait_for_bytes_sent(workload.update_bytes)
+    limit_ingress(cluster, aggregators, 3)
+    if time.monotonic() > opened_at + 10:
+        pytest.skip("the first sites took over 10 s, so the others could be late")
+    submits |= workload.start_submits(cluster, round_number, workload.sites[5:])
+    workload.check_commit(cluster, round_number, submits)
+
+
 def test_slow_link_that_all_aggregators_share_drops_no_site(start_cluster, workload):
     """The round takes over 22 s, against a deadline of 6 s."""
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
@@ -84,6 +101,23 @@ def test_site_may_pause_after_a_deadline_that_the_aggregators_missed(start_clust
     submits[3].send_signal(signal.SIGSTOP)
     time.sleep(7)
     submits[3].send_signal(signal.SIGCONT)
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_site_that_has_paused_once_has_the_overtime_when_an_aggregator_link_slows_down(
+    start_cluster, workload
+):
+    """The rest of its share takes that link about 25 s, against a deadline of 8 s."""
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    limit_ingress(cluster, ["aggregator-0"], None)
+    round_number = cluster.open_round(cutoff="8s", deadline="8s", max_overtime="5m")
+    submits = workload.start_submits(cluster, round_number, workload.sites[1:])
+    submits[1] = workload.start_submit(cluster, 1, round_number, max_rate=workload.get_rate(1))
+    submits[1].wait_for_bytes_sent(1)
+    submits[1].send_signal(signal.SIGSTOP)
+    time.sleep(4)
+    limit_ingress(cluster, ["aggregator-0"], 1.2)
+    submits[1].send_signal(signal.SIGCONT)
     workload.check_commit(cluster, round_number, submits)
 
 

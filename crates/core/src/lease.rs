@@ -193,7 +193,7 @@ impl LeaseTable {
         }
         self.demands = demands;
         if self.now.as_secs() > (self.now - tick.elapsed).as_secs() {
-            for wait in self.list_waits().into_iter().filter(SiteWait::is_behind) {
+            for wait in self.select_reported_waits(self.build_waits()).into_iter().filter(SiteWait::is_behind) {
                 self.leases.entry(wait.site).or_default().has_lagged = true;
             }
         }
@@ -219,7 +219,8 @@ impl LeaseTable {
         Some(find_median(&mut self.leases.values(), 1)?.max(current_cost.unwrap_or(0.0)))
     }
 
-    fn list_waits(&self) -> Vec<SiteWait> {
+    /// Returns one for each awaited site.
+    fn build_waits(&self) -> Vec<SiteWait> {
         let median_costs =
             self.compute_median_cost(|lease| lease.wait_time).zip(self.compute_median_cost(|lease| lease.shared_time));
         let build_wait = |&Demand { site, is_connected, remaining_bytes, .. }: &Demand| {
@@ -245,8 +246,12 @@ impl LeaseTable {
                 resend_fraction: total_bytes.saturating_sub(lease.share_bytes) as f32 / lease.share_bytes.max(1) as f32,
             }
         };
-        let waits = self.demands.iter().filter(|demand| demand.is_awaited).map(build_wait);
+        self.demands.iter().filter(|demand| demand.is_awaited).map(build_wait).collect()
+    }
+
+    fn select_reported_waits(&self, waits: Vec<SiteWait>) -> Vec<SiteWait> {
         let (mut listed, mut senders): (Vec<_>, Vec<_>) = waits
+            .into_iter()
             .filter(|wait| wait.silent_ms.max(wait.wait_ms) >= MIN_REPORTED_WAIT_MS)
             .partition(|wait| wait.silent_ms >= MIN_REPORTED_WAIT_MS);
         if senders.len() > 2 * REPORTED_SITE_COUNT {
@@ -272,7 +277,10 @@ impl LeaseTable {
         let responsive_count = live.iter().filter(|(_, lease)| self.is_recent(lease.responded_at)).count();
         let are_others_served = self.is_recent(self.delivered_at)
             && are_others_responsive(responsive_count, count_demands(&|demand| demand.is_connected));
-        let awaited_count = count_demands(&|demand| demand.is_awaited);
+        let waits = self.build_waits();
+        // Sites that have finished stay in the median while they are connected, so a slowed link makes all others slow.
+        let has_idle_site = count_demands(&|demand| demand.is_connected && !demand.is_awaited) > 0;
+        let compared_count = waits.iter().filter(|wait| !(has_idle_site && wait.is_slow())).count();
         let is_queue_empty = live.iter().any(|(demand, lease)| !demand.is_awaited && self.is_recent(lease.prompt_at));
         let delayed = live.iter().filter(|(_, lease)| self.is_recent(lease.fragment_at));
         let current_reconnection_time = delayed.map(|(_, lease)| lease.reconnection_time).max().unwrap_or_default();
@@ -280,14 +288,14 @@ impl LeaseTable {
             expected_count: self.demands.len() as u32,
             responsive_count: responsive_count as u32,
             responsive_ranges: runs.map(|run| (run[0].0.site, run[run.len() - 1].0.site)).collect(),
-            awaited_count: awaited_count as u32,
+            awaited_count: waits.len() as u32,
             total_rate: if self.now.is_zero() { 0 } else { self.total_rate.compute_rate(0) as u64 },
             is_receiving: self.is_recent(self.received_at),
             is_congested: self.is_recent(self.received_at) && !are_others_served,
-            is_link_suspect: awaited_count < MIN_COMPARED_SITE_COUNT && !is_queue_empty,
+            is_link_suspect: compared_count < MIN_COMPARED_SITE_COUNT && !is_queue_empty,
             reconnection_ms: self.reconnection_time.min(MAX_RECONNECTION_TIME).as_millis() as u64,
             current_reconnection_ms: current_reconnection_time.as_millis() as u64,
-            waits: self.list_waits(),
+            waits: self.select_reported_waits(waits),
         }
     }
 }

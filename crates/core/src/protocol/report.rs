@@ -165,7 +165,7 @@ pub struct LeaseReport {
     pub is_receiving: bool,
     /// They complete no payload, or most connected sites do not respond, so a silent site's bytes may be in a queue.
     pub is_congested: bool,
-    /// Too few sites are awaited to be compared with each other, and no other site's pong shows that the link has no queue.
+    /// Too few awaited sites show the link's present rate, and no other site's pong shows that the link has no queue.
     #[serde(default)]
     pub is_link_suspect: bool,
     /// How long a new connection may take on the slowest path that this round has had.

@@ -263,6 +263,45 @@ fn give_the_last_sites_the_overtime_while_the_other_sites_pongs_are_queued() {
 }
 
 #[test]
+fn give_a_site_the_overtime_after_one_pause_while_the_other_sites_pongs_are_queued() {
+    for (early_activity, expected) in
+        [(Activity::Disconnected, vec![]), (Activity::Sending(2000), vec![(1, SLOW_DROP)])]
+    {
+        let mut uploads = Uploads::start_all();
+        uploads
+            .run_for(12, |site, second| if site == 1 && second > 1 { early_activity } else { Activity::Sending(10) });
+        uploads.pong_delay = Duration::from_millis(100);
+        uploads.run_for(380, |_, _| Activity::Sending(290));
+        assert_eq!(uploads.harness.list_drops(), expected);
+    }
+}
+
+#[test]
+fn give_several_last_sites_the_overtime_while_the_other_sites_pongs_are_queued() {
+    for (pong_delay_ms, expected_count) in [(0, 3), (100, 0)] {
+        let mut uploads = Uploads::start_all();
+        uploads.run_for(20, |site, _| if site < 6 { Activity::Sending(10) } else { Activity::WithoutCredit });
+        uploads.pong_delay = Duration::from_millis(pong_delay_ms);
+        uploads.run_for(3, |_, _| Activity::WithoutCredit);
+        uploads.run_for(380, |_, _| Activity::Sending(280));
+        assert_eq!(uploads.harness.list_drops(), Vec::from_iter((6..6 + expected_count).map(|site| (site, SLOW_DROP))));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug N186")]
+fn give_the_overtime_to_a_site_that_starts_as_the_links_slow_down() {
+    let mut uploads = Uploads::start_all();
+    uploads.run_for(24, |site, second| match (site, second) {
+        (..5, _) | (5..8, 7..) => Activity::Sending(20),
+        _ => Activity::WithoutCredit,
+    });
+    uploads.pong_delay = Duration::from_millis(100);
+    uploads.run_for(380, |_, _| Activity::Sending(280));
+    assert!(uploads.drops.is_empty(), "known bug N186: {:?}", uploads.drops);
+}
+
+#[test]
 fn blame_the_last_site_without_overtime_unless_the_other_sites_pongs_are_queued() {
     for (pong_delay_ms, expected) in [(0, SLOW_DROP), (100, OVERTIME_DROP)] {
         let mut uploads = Uploads::with_overtime(0);
