@@ -107,6 +107,22 @@ def test_merge_keeps_a_deleted_round_whose_frozen_tensors_the_lost_log_needs(sta
     assert_same_tensors(load_file(cluster.fetch_round(2, ".safetensors")), model)
 
 
+def test_aggregators_rewrite_only_the_records_that_differ_after_a_merge(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=4)
+    publish_rounds(cluster, workload.model_path, 2)
+    wait_for_stored_heads(cluster, cluster.list_nodes("aggregator"), 2, has_ended=True)
+    with lose_changes(cluster) as period:
+        cluster.run_command("round", "pin", 2).expect_success()
+    paths = [cluster.get_data_directory("aggregator-0") / f"metadata/round-{number}" for number in (1, 2)]
+    write_times = [path.stat().st_mtime_ns for path in paths]
+    period.recover_with_current_nodes()
+    wait_for_stored_actions(cluster, "aggregator-0")
+    assert [path.stat().st_mtime_ns > time for path, time in zip(paths, write_times, strict=True)] == [
+        False,
+        True,
+    ]
+
+
 def test_merge_reopens_no_used_invitation_and_lists_no_removed_cache(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=4)
     token = cluster.run_command("site", "invite", 7).expect_success()["invitations"][0]["token"]

@@ -69,15 +69,15 @@ impl MetadataFiles {
         resolve_path(&self.path, &name)
     }
 
-    /// Checks the CRC-64/NVME with which a coordinator ends each part.
-    pub fn verify_part(&self, part: MetadataPart) -> io::Result<()> {
+    /// Checks the CRC-64/NVME with which a coordinator ends each part, and returns it.
+    pub fn verify_part(&self, part: MetadataPart) -> io::Result<u64> {
         let (mut file, mut checksum) = (open_uncached(&self.get_path(part))?, [0; size_of::<u64>()]);
         let content_bytes = file.metadata()?.len().saturating_sub(checksum.len() as u64);
         let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
         io::copy(&mut (&file).take(content_bytes), &mut digest)?;
         file.read_exact(&mut checksum)?;
         match digest.finalize() == u64::from_le_bytes(checksum) {
-            true => Ok(()),
+            true => Ok(u64::from_le_bytes(checksum)),
             false => Err(io::Error::new(io::ErrorKind::InvalidData, "the content does not match its checksum")),
         }
     }

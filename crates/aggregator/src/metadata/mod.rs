@@ -18,7 +18,9 @@ use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, RoundSet, TimelineId};
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_core::protocol::metadata::{MIRRORED_RECORD_COUNT, MetadataHead, MetadataPart, Position, PositionReport};
+use shardfold_core::protocol::metadata::{
+    MIRRORED_RECORD_COUNT, MetadataChunk, MetadataHead, MetadataPart, Position, PositionReport,
+};
 use shardfold_transport::FrameWriter;
 use tempfile::TempPath;
 use tokio::io::AsyncReadExt;
@@ -195,7 +197,7 @@ impl Mirror {
         }
         self.delete_records(invalid).await?;
         let [mut rounds, mut pages] = self.list_records(&head);
-        // After a merge of two logs any record can differ, and may exist nowhere else. So each is replaced first.
+        // After a merge of two logs any record can differ, and may exist nowhere else. So each is compared first.
         if !is_merged {
             let recent =
                 select_newest(&rounds, RECENT_RECORD_COUNT) | select_newest(&head.rounds.kept, RECENT_RECORD_COUNT);
@@ -204,14 +206,22 @@ impl Mirror {
             pages.extend(grown_page);
         }
         for number in rounds {
-            self.fetch_record(ROUND_KIND, number, head.position).await?;
+            if !(is_merged && self.is_record_current(ROUND_KIND, number, head.position).await?) {
+                self.fetch_record(ROUND_KIND, number, head.position).await?;
+            }
         }
         // The stored head stays valid if a read fails, because these parts are renamed only after the last one.
-        let configuration = (self.configuration != Some(head.configuration)).then_some(MetadataPart::Configuration);
         let mut fetched = Vec::new();
         // Each read gets the leader's current state. In this order the pages have the actions behind the configuration.
-        for part in configuration.into_iter().chain(pages.iter().map(MetadataPart::Actions)) {
+        if self.configuration != Some(head.configuration) {
+            let part = MetadataPart::Configuration;
             fetched.push((part, self.fetch_part(part, head.position).await?));
+        }
+        for index in &pages {
+            if !(is_merged && self.is_record_current(PAGE_KIND, index, head.position).await?) {
+                let part = MetadataPart::Actions(index);
+                fetched.push((part, self.fetch_part(part, head.position).await?));
+            }
         }
         if is_merged {
             self.delete_records(self.list_surplus_records(&head)).await?;
@@ -281,15 +291,29 @@ impl Mirror {
         Ok(())
     }
 
+    /// Returns whether the stored record is intact and has the checksum of the leader's.
+    async fn is_record_current(&self, kind: usize, number: u64, position: Position) -> anyhow::Result<bool> {
+        let part = RECORD_KINDS[kind](number);
+        if !self.records[kind].contains(number) {
+            return Ok(false);
+        }
+        let Ok(checksum) = self.run_blocking(move |files| files.verify_part(part)).await else { return Ok(false) };
+        // An offset beyond the end gets only the checksum.
+        Ok(self.read_chunk(part, position, usize::MAX).await?.checksum == checksum)
+    }
+
+    async fn read_chunk(&self, part: MetadataPart, position: Position, offset: usize) -> anyhow::Result<MetadataChunk> {
+        match self.node.control.call(&Request::ReadMetadata { part, position, offset }, READ_RETRY_DURATION).await? {
+            Response::MetadataChunk(chunk) => Ok(chunk),
+            response => Err(build_response_error(&response).into()),
+        }
+    }
+
     async fn fetch_part(&self, part: MetadataPart, position: Position) -> anyhow::Result<TempPath> {
         let mut file = self.run_blocking(MetadataFiles::create_file).await?;
         let (mut offset, mut checksum, mut is_complete) = (0, None, false);
         while !is_complete {
-            let request = Request::ReadMetadata { part, position, offset };
-            let chunk = match self.node.control.call(&request, READ_RETRY_DURATION).await? {
-                Response::MetadataChunk(chunk) => chunk,
-                response => return Err(build_response_error(&response).into()),
-            };
+            let chunk = self.read_chunk(part, position, offset).await?;
             ensure!(*checksum.get_or_insert(chunk.checksum) == chunk.checksum, "{part:?} changed while it was read");
             (offset, is_complete) = (offset + chunk.bytes.len(), chunk.is_last);
             file = self.run_blocking(move |_| append_and_sync(&mut file, &chunk.bytes).map(|()| file)).await?;
