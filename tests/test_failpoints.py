@@ -27,6 +27,20 @@ def test_aggregator_fails_at_a_durable_step(start_cluster, workload, name, actio
     workload.check_output(cluster.fetch_round(round_number))
 
 
+def test_slices_leave_an_owner_whose_fold_cannot_read_an_intact_checkpoint(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=3, binary=FAILPOINTS_BINARY)
+    restart_with_failpoint(cluster, "aggregator-1", "aggregator-upstream-read=return")
+    cluster.wait_until_healthy()
+    round_number = cluster.open_round(pass_size=1)
+    for sites in ([1, 2], [3, 4]):
+        for submit in workload.start_submits(cluster, round_number, sites, until="accepted").values():
+            submit.wait_for_exit().expect_success()
+    assert cluster.wait_for_commit(round_number)["accepted"] == workload.sites
+    workload.check_output(cluster.fetch_round(round_number))
+    log_path = cluster.get_data_directory("aggregator-1").with_name("log")
+    assert "keeps failing to read" in log_path.read_text()
+
+
 def test_panic_resolves_no_backtrace(start_cluster, workload):
     """The symbols of a backtrace would take more memory than the default limit."""
     cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)

@@ -27,6 +27,8 @@ const REST_FACTOR: u32 = 50;
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often a file is read again, at most, to get the same damage twice in a row.
 const MAX_REPEATED_READ_COUNT: usize = 3;
+/// The disk is failing once the fold has failed this often to read one intact sum.
+const MAX_FAILED_READ_COUNT: u32 = 10;
 const MAX_LOST_KEY_COUNT: usize = 256;
 const CYCLE_PAUSE: Duration = Duration::from_secs(10);
 /// A start indexes the newest rounds of `sums/` until both limits are reached, which the leader's hot rounds never do.
@@ -267,8 +269,24 @@ async fn scrub_kept_results(node: &Arc<Node>, sums: Vec<StoredSum>) {
 pub async fn serve_scrub_requests(node: Arc<Node>, mut requests: mpsc::UnboundedReceiver<StoredSum>) {
     while let Some(stored) = requests.recv().await {
         let node = node.clone();
-        tokio::spawn(async move { scrub_sum(&node, &stored).await });
+        tokio::spawn(async move {
+            scrub_sum(&node, &stored).await;
+            if count_failed_read(&mut node.state.lock(), &stored) {
+                node.record_disk_failure(&io::Error::other("the fold keeps failing to read an intact sum"));
+            }
+        });
     }
+}
+
+/// Returns whether the verifications keep finding no fault in `stored`. The fold would then repeat its read forever.
+fn count_failed_read(state: &mut State, stored: &StoredSum) -> bool {
+    let key = stored.sum.key;
+    let is_intact = !state.has_disk_failed()
+        && state.index.get_sum(&key).is_some_and(|current| current.get_path() == stored.get_path());
+    let Some(round) = state.round.as_mut().filter(|_| is_intact) else { return false };
+    let count = round.failed_read_counts.entry(key).or_default();
+    *count += 1;
+    *count >= MAX_FAILED_READ_COUNT
 }
 
 /// A disk that has lost one sum may have lost others, so they are unverified from the same report on.

@@ -58,7 +58,10 @@ impl SourceFile {
         match self {
             Self::Log(file) => file.read_pages(pages, offset),
             Self::Unsealed(writer) => writer.read_pages(pages, offset),
-            Self::Sealed(stored) => SumReader::open(stored.get_path(), true)?.read_pages(pages, offset),
+            Self::Sealed(stored) => {
+                fail::fail_point!("aggregator-upstream-read", |_| Err(rustix::io::Errno::IO.into()));
+                SumReader::open(stored.get_path(), true)?.read_pages(pages, offset)
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shardfold_config::AggregatorConfig;
+use shardfold_core::chain::SumKey;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::fold::{Carryover, Limits, RoundFold, TaskId};
 use shardfold_core::geometry::VectorSpec;
@@ -60,6 +61,8 @@ pub struct LiveRound {
     pub uploads: HashMap<SiteId, UploadHandle>,
     /// How often each site's stripes have stalled since its last payload.
     pub stall_counts: HashMap<SiteId, u32>,
+    /// How often a verification has found each sum intact that the fold could not read.
+    pub failed_read_counts: HashMap<SumKey, u32>,
     pub writers: HashMap<TaskId, Arc<TaskWriter>>,
     pub log_files: HashMap<u32, Arc<LogFile>>,
     /// When a sum first found no space. From then on, the fold keeps only what the next checkpoint needs.
@@ -178,6 +181,7 @@ impl Uploads {
                 fold,
                 uploads: HashMap::new(),
                 stall_counts: HashMap::new(),
+                failed_read_counts: HashMap::new(),
                 writers: HashMap::new(),
                 log_files: HashMap::new(),
                 disk_filled_at: None,
