@@ -23,3 +23,11 @@ covers about 6 MB of them. The rest, and the first 4 MB of a round's sites, rely
 **Test.** `test_mapped_code_fits_its_part_of_the_budget`, and the expected failure `test_mapped_code_fits_the_smallest_budget`.
 
 **Cost.** At 256 MB, readers share about 29 MB instead of 42, and have about 1,800 connections instead of 2,500.
+
+## Content hashes are outside the credit
+
+A site sends each aggregator 32 bytes for each slice of the model, and no credit covers them. With 4,096 slices and 1,800 sites, that is 236 MB if all wait in the sockets at once.
+
+Four runs with 700 or 1,800 sites and 4,096 or 8,000 slices paused an aggregator of 128 or 256 MB repeatedly. None exceeded the cap. The highest sample was 179 of 256 MB, of which 84 were queued in
+sockets. That is more than the credit, but it did not repeat, and its cause is not confirmed. Charging the hashes to the credit was built and withdrawn: it changes which sites may send at the start of
+every round with over 512 slices, and no run showed a gain.
