@@ -201,3 +201,36 @@ def test_two_restarts_abort_no_round_that_fits(start_cluster, tmp_path):
         cluster.start_nodes("aggregator-0")
         wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "up", "report of aggregator-0")
     workload.check_commit(cluster, round_number, submits)
+
+
+def test_optimizer_round_opens_after_other_slices_have_returned_to_an_aggregator(start_cluster, tmp_path):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=500_000)
+    options = {"aggregators": 4, "coordinators": 1, "slices": 20, "keep_rounds": 1, "disk_limit": "8MB"}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    base = cluster.run_command("model", "publish", workload.model_path).expect_success()["round"]
+    base = cluster.run_round(workload.paths, base=base, optimizer="adam")
+
+    def wait_for_slices(slice_count):
+        wait_until(
+            lambda: {node["name"]: node["slice_count"] for node in cluster.get_status()["nodes"]},
+            f"{slice_count} slices on aggregator-1",
+            lambda counts: counts["aggregator-1"] == slice_count,
+        )
+
+    round_number = cluster.open_round(base=base, optimizer="none")
+    cluster.kill_nodes("aggregator-1")
+    wait_for_slices(0)
+    cluster.start_nodes("aggregator-1")
+    wait_for_slices(5)
+    cluster.run_command("round", "abort", round_number).expect_success()
+    # An opening is refused until the third copies that the outage has caused are deleted.
+    opening = wait_until(
+        lambda: cluster.run_command("round", "open", base=base, optimizer="adam"),
+        "opening",
+        lambda result: result.last_line.get("error") != "disk_full",
+        timeout_seconds=60,
+    )
+    round_number = opening.expect_success()["round"]
+    for submit in workload.start_submits(cluster, round_number, base=base).values():
+        submit.wait_for_exit().expect_success()
+    assert cluster.wait_for_commit(round_number)["accepted"] == workload.sites

@@ -31,7 +31,7 @@ pub(super) struct SliceCosts {
     /// What an owner needs in addition if it has to copy the slice of `step_inputs`.
     pub input_bytes: u64,
     pub round_size: RoundSize,
-    step_inputs: Option<Arc<Acceptance>>,
+    pub step_inputs: Option<Arc<Acceptance>>,
     /// In a round that stores only its result: the space of the largest slice, of the two largest, and so on.
     cumulative_bytes: Arc<[u64]>,
     /// In a publish with frozen tensors: the space of each slice on either holder.

@@ -70,9 +70,17 @@ pub(super) fn needs_disk_space(state: &ClusterState, error: &Error) -> bool {
 }
 
 impl Leader {
-    /// Fails unless `round` fits. The error is retryable while old rounds are deleted to make it fit.
+    /// Fails unless `round` fits. The error is retryable while old rounds are deleted or slices move to make it fit.
     pub(super) fn claim_capacity(&mut self, state: &ClusterState, round: &Round) -> Result<()> {
         let result = self.check_capacity(state, round);
+        if result.as_ref().is_err_and(|error| needs_disk_space(state, error))
+            && self.request_moves_to_holders(state, round)
+        {
+            return Err(Error::new(
+                ErrorCode::Overloaded,
+                "slices are moving to the aggregators that hold the round's base",
+            ));
+        }
         self.surplus.is_opening_refused |= result.as_ref().is_err_and(|error| needs_disk_space(state, error));
         match result {
             Err(error) if can_expiry_resolve(state, &error) => {

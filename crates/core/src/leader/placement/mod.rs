@@ -1,6 +1,7 @@
 //! Moving slices: away from lost or degraded aggregators, and between rounds into proportion with their speeds.
 
 mod degraded;
+mod input_holders;
 mod replica_plan;
 mod shares;
 mod sized;
@@ -9,6 +10,7 @@ mod storage_wait;
 use std::collections::BTreeMap;
 
 use self::degraded::{LoadShedding, plan_load_shedding};
+use self::input_holders::plan_moves_to_holders;
 pub(super) use self::replica_plan::ReplicaPlan;
 pub(super) use self::shares::Shares;
 use self::shares::find_minimum;
@@ -32,6 +34,8 @@ type Moves = Vec<(SliceIndex, AggregatorIndex)>;
 pub(super) struct PlacementTimers {
     /// The disk space that a slice needs in the next round, while none is live.
     expected_costs: Option<SliceCosts>,
+    /// Those of a refused round, which may fit once the holders of its step's inputs own their slices.
+    refused_costs: Option<SliceCosts>,
     /// No disk has space for a slice of a lost aggregator.
     is_evacuation_blocked: bool,
     storage_wait: StorageWait,
@@ -52,6 +56,17 @@ fn describe_loss(owner: &Aggregator, now: u64) -> String {
 }
 
 impl Leader {
+    /// Returns whether slices will move so that `round`, which does not fit on the disks, needs less space.
+    pub(super) fn request_moves_to_holders(&mut self, state: &ClusterState, round: &Round) -> bool {
+        if self.live.is_some() || round.step.is_none() || self.aggregators.is_any_unknown() {
+            return false;
+        }
+        let costs = SliceCosts::new(state, round);
+        let has_moves = !plan_moves_to_holders(&self.aggregators, costs.clone()).is_empty();
+        self.placement_timers.refused_costs = has_moves.then_some(costs);
+        has_moves
+    }
+
     pub(super) fn propose_moves(&mut self, state: &ClusterState) {
         self.review_storage_wait(state);
         if self.proposals_in_flight.contains(&ProposalId::Move) {
@@ -88,6 +103,9 @@ impl Leader {
         let lacks_space = self.aggregators.can_replicate() && !shares.has_disk_space();
         if !moves.is_empty() {
             self.propose_planned_moves(state, moves, |owner| describe_loss(owner, now));
+        } else if let Some(costs) = self.placement_timers.refused_costs.take() {
+            let moves = plan_moves_to_holders(&self.aggregators, costs);
+            self.propose_planned_moves(state, moves, |_| NO_SPACE_CAUSE.into());
         } else if lacks_space && !self.aggregators.is_any_unknown() {
             let moves = plan_balance(&self.aggregators, &shares).unwrap_or_default();
             self.propose_planned_moves(state, moves, |_| NO_SPACE_CAUSE.into());
