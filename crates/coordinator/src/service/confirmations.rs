@@ -253,7 +253,11 @@ mod tests {
     async fn measure_announcement_delay(timeline: TimelineId, stored_round: RoundId) -> u128 {
         let (mut state, confirmations) = (ClusterState::default(), Confirmations::default());
         state.apply(Version(1), 0, Command::Genesis(build_genesis())).unwrap();
-        let stored = MetadataHead { last_round: stored_round, ..state.build_metadata_head(String::new()) };
+        let stored = MetadataHead {
+            last_round: stored_round,
+            has_last_round_ended: false,
+            ..state.build_metadata_head(String::new())
+        };
         confirmations.record_head(&state, "aggregator-0", &stored);
 
         let request = Request::PollSite { round: RoundId(2), known_serial: 0, report: Default::default() };
