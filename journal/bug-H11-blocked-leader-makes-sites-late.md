@@ -22,6 +22,7 @@ connections in the last 3 s. The leader cannot tell such a site from an absent o
 **Tests.** In tests/test_leader_outages.py: `test_handover_of_a_blocked_leader_makes_no_waiting_site_late`,
 `test_leader_that_drops_new_connections_at_the_cutoff_makes_no_waiting_site_late` and `test_offer_behind_an_entry_that_cannot_be_replicated_is_not_late`.
 `abandon_a_dial_before_its_timeout_if_another_coordinator_answers` in crates/transport. Each remaining case is an expected failure in tests/known_issues/test_leader.py.
+The first test fails on 0.3.0, the next two on 0.4.0, and the Rust test fails if the early abandonment is disabled.
 
 **Cost.** That of K27. One lost SYN now sends a site's request through a follower. If no probe reaches the leader for 3 s before the cutoff for another reason,
 the round closes at least 6 s later, and admits only sites that were waiting.

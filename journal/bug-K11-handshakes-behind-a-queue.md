@@ -20,6 +20,8 @@ A probe that also asks whether its peer leads did not help, and was undone.
 The client's own probe of the leader arrives in that time. Early timeouts still lead to a relay, which by calculation is faster than another dial.
 Beyond a gateway or a proxy, the follower sees only the last hop's round trip, so such a site can still move the leadership
 (the expected failure `test_uplink_queue_beyond_a_gateway_moves_no_leadership`).
+So can a site whose probe is lost in a full queue. In the runs of [N171](bug-N171-live-site-silent-behind-a-queue.md) at 0.25 Mbit/s, the leader handed over in 5 of 18 with 0.5.0,
+and in 6 of 40 after that fix. In the three logs that were read, it did so 5 to 8 s after the commit, when the other sites had left.
 
 **What remains.** The fix is partial. `test_site_offers_through_an_uplink_with_a_queue_of_11_seconds` took 104 to 110 s with its setup in six runs. In an independent review,
 by a model, the offer needed over 120 s in 1 of 15 runs on a loaded machine, without any handover.

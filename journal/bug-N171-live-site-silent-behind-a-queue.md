@@ -9,9 +9,11 @@ here 17 to 31 s, and each lost packet of its TLS handshake cost one. Opening a c
 **Fix.** Aggregators also report the reconnection time of the connections whose pong is overdue now, without a bound. While that exceeds the site timeout, the timeouts
 of all sites run 2 to 4 times slower. The site's own path cannot decide this: in both failures, no aggregator had completed a TLS handshake with it.
 
-| Uplink, 9 or 10 runs at once on 2 cores | Runs with a drop in 0.5.0 | With the fix |
+| Uplink, 9 to 12 runs at once on 2 cores | Runs with a drop in 0.5.0 | With the fix |
 |---|---|---|
 | 0.25 Mbit/s | 3 of 18 | 0 of 40 |
+| 0.5 Mbit/s | 1 of 20 | 0 of 48 |
+| 1 Mbit/s, the CI test's workload | 0 of 30 | 0 of 96 |
 
 **Tried and not kept.** A bound of 3 s on the retransmission timeout, set with `net.ipv4.tcp_rto_max_ms`, had 0 drops in 18 runs at 0.25 Mbit/s. But it needs Linux 6.15,
 and a bound below the round trip would repeat every packet that waits in a router's queue. The tests cannot show that, because their queue is on the sender's host.
