@@ -157,6 +157,17 @@ async fn leave_a_trickling_holder_and_keep_its_bytes() {
 }
 
 #[tokio::test]
+async fn wait_for_the_busy_holder_of_a_slice_whose_other_copy_is_corrupt() {
+    let fixture = Fixture::new([Fault::Corrupt, Fault::Overloaded, Fault::None, Fault::None]);
+    let recovering = async {
+        // Retries at the corrupt holder would use up all attempts within 4 s.
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        fixture.cluster.state.lock().faults[1] = Fault::None;
+    };
+    tokio::join!(async { fixture.fetch_output(&FetchOptions::default()).await.unwrap() }, recovering);
+}
+
+#[tokio::test]
 async fn write_no_output_when_both_copies_are_corrupt() {
     let fixture = Fixture::new([Fault::Corrupt, Fault::Corrupt, Fault::None, Fault::None]);
     let error = fixture.fetch_output(&FetchOptions::default()).await.unwrap_err();

@@ -1,6 +1,6 @@
 //! Where a round's slices are, and how each holder has behaved. No I/O.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::ErrorKind;
 use std::time::Duration;
 
@@ -107,6 +107,8 @@ pub(super) struct Holders {
     listed: Vec<Vec<HolderIndex>>,
     /// The holders that refused a slice or sent it wrong.
     refusals: HashMap<(SliceIndex, HolderIndex), Failure>,
+    /// The holders whose raw copy of a slice did not match its digest.
+    corrupt_copies: HashSet<(SliceIndex, HolderIndex)>,
 }
 
 impl Holders {
@@ -155,12 +157,22 @@ impl Holders {
         self.refusals.remove(&(slice, holder));
     }
 
-    /// Leaves out the holders that have just refused `slice`.
+    pub fn record_corrupt_copy(&mut self, slice: SliceIndex, holder: HolderIndex) {
+        self.corrupt_copies.insert((slice, holder));
+    }
+
+    /// Leaves out the holders that have just refused `slice`, and those with a corrupt copy while another may send it.
     pub fn list_usable(&self, slice: SliceIndex) -> Vec<HolderIndex> {
+        let listed = &self.listed[slice.0 as usize];
+        let is_corrupt = |holder| self.corrupt_copies.contains(&(slice, holder));
+        let is_healthy = |&holder: &HolderIndex| {
+            !is_corrupt(holder) && !self.entries[holder].is_failing() && !self.refusals.contains_key(&(slice, holder))
+        };
         let is_usable = |&holder: &HolderIndex| {
             self.refusals.get(&(slice, holder)).is_none_or(|failure| failure.last_at.elapsed() >= MAX_BACKOFF)
+                && !(is_corrupt(holder) && listed.iter().any(is_healthy))
         };
-        self.listed[slice.0 as usize].iter().copied().filter(is_usable).collect()
+        listed.iter().copied().filter(is_usable).collect()
     }
 
     /// Returns the cause once every holder of `slice` has failed for `timeout`, and none of them is busy.

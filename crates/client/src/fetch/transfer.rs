@@ -305,7 +305,13 @@ impl Transfer {
                     self.staged.as_ref().map_or(Ok(()), |staged| staged.record_slice(slice))?;
                 }
                 SliceVerification::Mismatch { source } => {
-                    source.into_iter().for_each(|holder| self.record_wrong_copy(&mut scheduler, slice, holder));
+                    if let Some(holder) = source {
+                        // The first attempt can also fail because of the object, the codec or the reference.
+                        if attempt > 0 {
+                            scheduler.holders.record_corrupt_copy(slice, holder);
+                        }
+                        self.record_wrong_copy(&mut scheduler, slice, holder);
+                    }
                     self.check_attempt(slice, attempt)?;
                 }
             }

@@ -256,6 +256,17 @@ impl CheckpointDirectory {
                 listed_names: current.weight_map.values().cloned().collect(),
             }
         };
+        let (OutputNames::Single(entry_name) | OutputNames::Sharded { index_name: entry_name, .. }) = &names;
+        if let Some(name) = self.read_config()["transformers_weights"].as_str()
+            && name != entry_name
+            && stem != PEFT_STEM
+        {
+            let cause = format!(
+                "config.json has transformers_weights={name:?}, so transformers would ignore the result in {entry_name}; \
+                 name the .safetensors file to write, or remove that entry"
+            );
+            return Err(build_file_error(&self.path, cause));
+        }
         Ok((stem.into(), names))
     }
 
@@ -340,13 +351,16 @@ impl CheckpointDirectory {
         Err(build_file_error(&self.path, cause))
     }
 
+    /// Returns null without a valid `config.json`.
+    fn read_config(&self) -> serde_json::Value {
+        serde_json::from_slice(&std::fs::read(self.path.join("config.json")).unwrap_or_default()).unwrap_or_default()
+    }
+
     /// Returns the stem for a directory that has no checkpoint yet.
     fn infer_stem(&self, is_adapter: bool) -> &'static str {
-        let config = std::fs::read(self.path.join("config.json")).unwrap_or_default();
-        let config: serde_json::Value = serde_json::from_slice(&config).unwrap_or_default();
         if is_adapter || self.file_names.contains(PEFT_CONFIG_NAME) {
             PEFT_STEM
-        } else if config.get("_diffusers_version").is_some() {
+        } else if self.read_config().get("_diffusers_version").is_some() {
             DIFFUSERS_STEM
         } else {
             TRANSFORMERS_STEM

@@ -1,0 +1,13 @@
+# N197: `fetch` failed beside an intact copy
+
+**Found by** an independent test with disk faults, by a model.
+
+**Symptom.** One aggregator's disk returned wrong bytes, and the other holder had a low `max_egress`. `fetch` exited 5 with "no copy of slice matches the manifest's digest".
+
+**Cause.** A holder that had sent a slice wrong was left out for only 500 ms. It was idle first, so it took the slice again until all five attempts were used.
+
+**Fix.** A holder whose raw copy was wrong is left out while another listed holder has a working connection, and has neither refused the slice nor sent it wrong.
+
+**Test.** `wait_for_the_busy_holder_of_a_slice_whose_other_copy_is_corrupt` in crates/client/tests/transfers.rs.
+
+**Cost.** The download waits for the slower holder even if the first has repaired its copy meanwhile.
