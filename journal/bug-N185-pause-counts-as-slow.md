@@ -1,6 +1,6 @@
 # N185: one pause cost a site its overtime
 
-**Found by** the simulator's seeds 41971, 50841 and 59929, and then repeated on real processes.
+**Found by** the simulator's seeds 41971, 50841 and 59929, the only failures of 40,000 to 59,999 on 0.5.0, and then repeated on real processes.
 
 **Symptom.** A site paused for 4 s. One aggregator's link then slowed down, and the site got `dropped_slow` 21 s into a round with an overtime of 5 minutes.
 Without the pause it was accepted.
