@@ -9,7 +9,8 @@ such as a moving average, stayed the latest round, from which a resumed run cont
 
 **Fix.** The mod adds only the arrays that a message lacks. If Flower's loop still has the round's result, other arrays are published only for an evaluation, and the result again after it.
 
-**Not covered.** A wrapper that both changes the result and evaluates yet other arrays. The strategy cannot tell that from one that undoes its change for the nodes.
+**Still open.** A wrapper that both changes the result and evaluates yet other arrays. The strategy cannot tell that from one that undoes its change for the nodes.
+`test_changed_result_is_the_latest_round_if_other_arrays_are_evaluated` is the expected failure.
 
 **Test.** `test_nodes_train_from_arrays_that_a_wrapper_puts_into_their_messages` and `test_arrays_that_a_wrapper_only_evaluates_are_not_the_latest_round` in python/tests/test_flower_strategy.py.
 

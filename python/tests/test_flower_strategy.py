@@ -359,6 +359,23 @@ def test_arrays_that_a_wrapper_only_evaluates_are_not_the_latest_round(cluster, 
     assert grid.run_strategy({}, 1) == {"student": 4}
 
 
+@pytest.mark.xfail(
+    reason="N195: the evaluated arrays are taken for the changed result", raises=AssertionError, strict=True
+)
+def test_changed_result_is_the_latest_round_if_other_arrays_are_evaluated(cluster):
+    class DoublingFedAvg(ShardfoldFedAvg):
+        def aggregate_train(self, server_round, replies):
+            arrays, metrics = super().aggregate_train(server_round, replies)
+            return build_record({"student": 2 * arrays["student"].numpy()}), metrics
+
+        def configure_evaluate(self, server_round, arrays, config, grid):
+            record = build_record({"student": arrays["student"].numpy() + 5})
+            return super().configure_evaluate(server_round, record, config, grid)
+
+    result = LocalGrid(cluster, lambda _: {}).run_strategy(build_ones("student"), 1, DoublingFedAvg)
+    assert cluster.connect_operator().fetch_arrays()[1]["student"].flat[0] == result["student"]
+
+
 def test_arrays_that_a_wrapper_keeps_to_itself_are_not_published(cluster):
     class StudentOnly(ShardfoldFedAvg):
         def configure_train(self, server_round, arrays, config, grid):
