@@ -17,7 +17,7 @@ deleted can still be listed without that copy.
 **Two regressions of the first fix**, which an independent test, by a model, found. It deleted nothing before the latest commit was confirmed, so disks that all filled up
 during a round stayed full, even after `round delete`. And it reported the waiting result as used space, so `round open` gave a false `disk_full` beside one slow disk.
 Each has a test that fails with that version. A second version paused the fold instead, and one hung write of the metadata then stalled every round, which
-another such test found. The existing handling of a full disk has a timeout, and moves the slices. `test_slices_leave_an_aggregator_whose_space_waits_for_its_head` covers that.
+another such test found. The existing handling of a full disk has a timeout, and moves the slices. `test_slices_leave_an_aggregator_whose_space_waits_for_its_head` fails with the pause.
 
 **Rejected.** Holding the expiry back at the leader until it is confirmed: a new leader does not know the last confirmed set of kept rounds.
 

@@ -16,4 +16,4 @@ slices leave there, so the limit does not bring N140 back.
 
 **Cost.** If no other aggregator can take them, the further slices stay on one disk, and `status` is not `healthy`. The newest rounds are repaired first.
 
-**Not covered.** The limit counts the sums that are indexed when a repair is ordered. Several cold rounds that were each repaired up to it can later be listed together.
+**Not covered.** The limit counts the sums that are indexed when a repair is ordered. Several cold rounds that were each repaired up to it can later be listed together. No run has shown that.

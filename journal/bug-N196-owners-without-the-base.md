@@ -15,4 +15,5 @@ moves that leave the shares as even as they were, so the balancing does not undo
 
 **Cost.** One log entry before such an opening. Each refused opening of a round with a step also searches for chains, which was not timed.
 
-**Not covered.** A cold base is not reported before its round is live, so no slice moves for it.
+**Not covered.** A cold base is not reported before its round is live, so no slice moves for it. No run has shown a refusal by that. An opening can
+also get `disk_full` for a few seconds, until the third copies that the outage has caused are deleted.

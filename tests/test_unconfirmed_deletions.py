@@ -121,18 +121,20 @@ def test_hung_write_of_the_metadata_marks_the_disk_as_failing(start_cluster, wor
 
 
 def test_slices_leave_an_aggregator_whose_space_waits_for_its_head(start_cluster, tmp_path):
-    """Each sync is too short to count as hung, and together they outlast the deadline."""
+    """The syncs are too short to count as hung, so a fold that waited for the space would have no timeout."""
     workload = Workload(tmp_path / "updates", [1, 2], element_count=1_500_003)
     options = {"coordinators": 1, "aggregators": 3, "slices": 3, "keep_rounds": 1}
     cluster = start_cluster(workload.model_path, workload.sites, **options)
     directory = cluster.get_data_directory("aggregator-0")
-    # This disk holds its share of two rounds, and not of three.
-    limit_line = f'disk_limit = "{int(2.3 * workload.update_bytes * 2 / 3)}B"\n'
+    # Beside two rounds, this disk holds the replica of a third or its own slice, and not both.
+    limit_line = f'disk_limit = "{int(2.7 * workload.update_bytes * 2 / 3)}B"\n'
     config_path = directory.with_name("config.toml")
     config_path.write_text(limit_line + re.sub(r"disk_limit = .*\n", "", config_path.read_text()))
     errors = DiskErrors(cluster, "aggregator-0")
-    first_round = workload.run_round(cluster)
-    errors.delay_syncs(directory / "metadata", 17)
+    workload.run_round(cluster)
+    errors.delay_syncs(directory / "metadata", 9)
     for _ in range(2):
-        workload.run_round(cluster, cutoff="30s", deadline="30s")
-    assert list(directory.glob(f"sums/round-{first_round}-*")), "the aggregator has stored the expiry"
+        workload.run_round(cluster)
+    assert "would exceed disk_limit" in directory.with_name("log").read_text()
+    coordinator_log = cluster.get_data_directory("coordinator-0").with_name("log").read_text()
+    assert "moving slices from aggregator-0 because its disk is failing" in coordinator_log
