@@ -23,4 +23,6 @@ On 0.5.0, one of four sites then got a fault during its upload, with the same si
 | A sudden queue of 2 to 7 s on its uplink | 7 | Not dropped within 60 s |
 | Every packet lost for 3.6 to 7.2 s | 11 | One `dropped_unreachable`, after an outage of 7 s. Only an outage of under half the timeout is certain to be tolerated |
 
+A sudden queue of 10 s does get a live site dropped as silent, which is the rest of [N171](bug-N171-live-site-silent-behind-a-queue.md). Nothing shows that the first runs had one.
+
 **Test.** None, because no run has repeated it. A run that passes does not show that the bug is gone.

@@ -26,4 +26,6 @@ Replacing a connection was not tried: the handshakes of new connections were wha
 **Cost.** While any connected site has a retransmission timeout above 5 s, a dead site is dropped after up to 120 s instead of 30 s, and at most 30 s after that queue ends.
 The report has one more field, which older nodes ignore.
 
-**Limit.** The queue must show on an open upload connection of some site. If it appears at once, the site may replace its connections before they measure it.
+**Open.** The queue must show on an open upload connection of some site. If it appears at once, the site may replace its connections before they measure it.
+The test with 45 s avoids that with a retransmission timeout of 20 s. Without it, it is the expected failure `test_site_that_is_silent_beside_a_sudden_queue_is_kept`:
+3 of 4 runs dropped a site, and 2 of them the site behind the queue, which was never cut off.

@@ -79,14 +79,8 @@ def test_site_whose_dials_take_longer_than_the_site_timeout_is_kept(start_cluste
     workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
 
 
-def test_site_that_is_silent_for_45_seconds_while_a_path_has_a_queue_of_10_seconds_is_kept(
-    start_cluster, tmp_path, request
-):
-    """The partition of site 2 stands for the retransmission timeouts of a site that shares that queue."""
-    workload = Workload(tmp_path / "updates", range(1, 9))
-    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, aggregators=2)
-    # Otherwise the sudden queue causes retransmissions, and site 1 replaces the connections that measure it.
-    cluster.network.set_retransmission_timeout(20_000)
+def partition_site_beside_a_queue(cluster, workload, request):
+    """The partition of site 2 stands for the retransmission timeouts of a site that shares site 1's queue."""
     round_number = cluster.open_round()
     options = {"max_rate": workload.get_rate(20), "leader_timeout": "3m"}
     submits = workload.start_submits(cluster, round_number, **options)
@@ -99,7 +93,17 @@ def test_site_that_is_silent_for_45_seconds_while_a_path_has_a_queue_of_10_secon
     cluster.network.heal_partitions()
     cross_traffic.kill()
     cluster.network.limit_uplink("site-1", None)
-    workload.check_commit(cluster, round_number, submits)
+    return round_number, submits
+
+
+def test_site_that_is_silent_for_45_seconds_while_a_path_has_a_queue_of_10_seconds_is_kept(
+    start_cluster, tmp_path, request
+):
+    workload = Workload(tmp_path / "updates", range(1, 9))
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, aggregators=2)
+    # Otherwise the sudden queue causes retransmissions, and site 1 replaces the connections that measure it.
+    cluster.network.set_retransmission_timeout(20_000)
+    workload.check_commit(cluster, *partition_site_beside_a_queue(cluster, workload, request))
 
 
 def test_sites_behind_one_uplink_with_a_queue_of_14_seconds_are_not_dropped(start_cluster, tmp_path):

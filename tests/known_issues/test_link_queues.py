@@ -6,7 +6,7 @@ from tests.support.known_bugs import check_promise, known_bug
 from tests.support.polling import poll_until
 from tests.support.workload import Workload
 from tests.test_firewalls import start_gateway, start_server  # noqa: F401
-from tests.test_link_queues import fill_uplink_queue
+from tests.test_link_queues import fill_uplink_queue, partition_site_beside_a_queue
 
 
 @known_bug("K11", "a site behind a queue of 11 s can need over 120 s to offer", is_race=True)
@@ -42,3 +42,13 @@ def test_uplink_queue_beyond_a_gateway_moves_no_leadership(start_cluster, start_
     cluster.wait_for_offers(round_number, [1])
     with check_promise():
         assert "hands over" not in (cluster.directory / "nodes" / leader / "log").read_text()
+
+
+@known_bug("N171", "a queue that appears at once may not be measured, and prolongs no timeout", is_race=True)
+def test_site_that_is_silent_beside_a_sudden_queue_is_kept(start_cluster, tmp_path, request):
+    workload = Workload(tmp_path / "updates", range(1, 9))
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, aggregators=2)
+    round_number, _ = partition_site_beside_a_queue(cluster, workload, request)
+    refused = cluster.show_round(round_number)["refused"]
+    with check_promise():
+        assert refused == []
