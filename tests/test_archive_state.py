@@ -126,6 +126,16 @@ def test_state_must_belong_to_the_weights(create_cluster, store, tmp_path):
     assert store.read_object("pairs/round-3.optimizer.safetensors") is None
 
 
+def test_state_is_found_beside_the_target_of_a_link(create_cluster, store, tmp_path):
+    federation = Federation(create_cluster, tmp_path)
+    archive_two_steps(federation, "link", NESTEROV)
+    for name in ("round-3.safetensors", "round-3.optimizer.safetensors"):
+        (tmp_path / name).write_bytes(store.read_object(f"link/{name}"))
+    (link := tmp_path / "latest.safetensors").symlink_to("round-3.safetensors")
+    publish = federation.cluster.start_command("model", "publish", link)
+    continue_training(federation, federation.expected_rounds[3], publish, NESTEROV)
+
+
 def test_rollback_to_the_weights_alone_continues_no_optimizer(create_cluster, tmp_path):
     federation = Federation(create_cluster, tmp_path)
     cluster, url = federation.cluster, archive_two_steps(federation, "rollback", ADAM)

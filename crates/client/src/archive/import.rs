@@ -47,17 +47,19 @@ fn add_skip_advice(error: Error) -> Error {
     Error::new(error.code, format!("{error}; {SKIP_ADVICE}"))
 }
 
-/// Opens the state beside `update`, if there is one.
+/// Opens the state beside `update`, or else beside the file to which it links, if there is one.
 pub(crate) async fn open_state(update: &Update) -> Result<Option<TensorSet>> {
     let Update::Path(path) = update else { return Ok(None) };
-    let Some(name) = path.to_str().and_then(build_state_name) else { return Ok(None) };
-    let exists = match name.starts_with(URL_PREFIX) {
-        true => StoredObject::from_url(&name)?.compare_content(None).await?.is_some(),
-        false => Path::new(&name).symlink_metadata().is_ok(),
+    let name = match path.to_str().and_then(build_state_name) {
+        Some(url) if url.starts_with(URL_PREFIX) => {
+            StoredObject::from_url(&url)?.compare_content(None).await?.map(|_| url)
+        }
+        own_name => {
+            let target_name = path.canonicalize().ok().and_then(|target| build_state_name(target.to_str()?));
+            own_name.into_iter().chain(target_name).find(|name| Path::new(name).symlink_metadata().is_ok())
+        }
     };
-    if !exists {
-        return Ok(None);
-    }
+    let Some(name) = name else { return Ok(None) };
     open_tensors(Update::Path(name.into())).await.map(Some).map_err(add_skip_advice)
 }
 
