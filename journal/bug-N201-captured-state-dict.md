@@ -7,7 +7,10 @@ with `.to()`.
 
 **Cause.** The loop finds copies by listing the model twice, and a mapping gives the same tensors each time.
 
-**Fix, for FSDP1.** The loop refuses its state dict with the check of `fetch_into`.
+**Fix, for FSDP1.** The loop refuses its state dict with the check of `fetch_into`, if the process has a process group.
+
+**Failed attempt.** Without that condition, the loop refused a checkpoint file that FSDP1 had saved, as a second test by a model showed.
+`test_state_dict_from_a_file_of_fsdp1_is_trained_directly` covers that. A function that returns a captured state dict is not checked.
 
 **Open, for `.to()`.** A state dict has no reference to its module, and its tensors stay valid. Nothing separates it from a mapping that a program
 trains directly and has not changed in this iteration, which is legal. No fix was tried.

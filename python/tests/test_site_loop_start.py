@@ -363,6 +363,15 @@ def test_state_dict_that_begins_to_return_copies_is_loaded_or_refused(operator, 
                 next(iter(loop))
 
 
+def test_state_dict_from_a_file_of_fsdp1_is_trained_directly(operator, client):
+    state = {"weight": torch.zeros(4)}
+    state["weight"]._has_been_cloned = True
+    open_round(operator, publish_model(operator, {"weight": torch.ones(4)}))
+    with shardfold.SiteLoop(client, state) as loop:
+        next(iter(loop))
+        assert state["weight"].tolist() == [1] * 4
+
+
 @pytest.mark.xfail(reason="N201: the loop submits the base", raises=AssertionError, strict=True)
 def test_state_dict_that_its_module_stops_using_is_not_submitted(operator, client):
     model = torch.nn.Conv2d(2, 2, 3, bias=False)

@@ -37,7 +37,7 @@ from shardfold._site_loop.worker import (
     Worker,
     logger,
 )
-from shardfold._state_dicts import check_fsdp1_copies, reshard_fsdp2_modules
+from shardfold._state_dicts import check_fsdp1_copies, has_process_group, reshard_fsdp2_modules
 from shardfold._tensors import FilePath, Tensors, is_instance
 from shardfold._ties import check_ties
 from shardfold.client import Client
@@ -107,7 +107,8 @@ class SiteLoop:
         self._transfer_options = {"max_rate": max_rate, "progress": progress}
         if group is None and is_instance(model, "torch.distributed.fsdp", "FullyShardedDataParallel"):
             raise build_argument_error("a FullyShardedDataParallel model needs group= with the site's ranks")
-        if isinstance(model, Mapping):
+        # The marks of FSDP1 survive in a file, which a process without ranks can load and train directly.
+        if isinstance(model, Mapping) and has_process_group():
             check_fsdp1_copies(model)
         self._group = find_group(list_model_tensors(model)) if group is None else group
         self._cleanup: ExitStack | None = None
