@@ -18,4 +18,5 @@ trains directly and has not changed in this iteration, which is legal. No fix wa
 **Tests.** `test_fsdp1_module_is_loaded_by_the_loop_and_refused_as_a_target` in python/tests/test_ranks.py, and the expected failure
 `test_state_dict_that_its_module_stops_using_is_not_submitted` in python/tests/test_site_loop_start.py.
 
-**Cost.** A program that copies between FSDP1's state dict and its module in each iteration must detach the tensors first, as the error says.
+**Cost.** A program that copies between FSDP1's state dict and its module in each iteration, or trains such a file in a process with a group,
+must detach the tensors first, as the error says.
