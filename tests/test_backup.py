@@ -5,9 +5,10 @@ import shutil
 import signal
 import subprocess
 
+import psutil
 import pytest
 
-from tests.support.command import EXIT_REFUSED, EXIT_USAGE, run_shardfold, wait_until
+from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, EXIT_USAGE, run_shardfold, wait_until
 from tests.support.recovery import (
     recover_after_all_reports,
     restore_coordinators,
@@ -17,6 +18,18 @@ from tests.support.recovery import (
     wait_for_stored_heads,
     wait_for_warning,
 )
+
+STOP_AT_BACKUP_HEADER_SOURCE = """
+#include <signal.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+ssize_t write(int descriptor, const void *bytes, size_t count) {
+    if (count == 16 && !memcmp(bytes, "shardfold b", 11)) raise(SIGSTOP);
+    return syscall(SYS_write, descriptor, bytes, count);
+}
+"""
 
 
 def create_backup(cluster):
@@ -105,6 +118,26 @@ def test_backup_does_not_replace_a_pipe(cluster):
     os.mkfifo(path := cluster.get_output_path(".backup"))
     cluster.run_command("backup", "create", path).expect_error(EXIT_USAGE, "not a regular file")
     assert path.is_fifo()
+
+
+def test_backup_that_spans_a_restore_fails_and_keeps_the_earlier_file(start_cluster, workload, tmp_path):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=2)
+    snapshots, path = save_coordinators(cluster), create_backup(cluster)
+    content = path.read_bytes()
+    cluster.run_command("site", "revoke", 4).expect_success()
+    library_path = tmp_path / "preload.so"
+    command = ["cc", "-shared", "-fPIC", "-o", library_path, "-x", "c", "-"]
+    subprocess.run(command, input=STOP_AT_BACKUP_HEADER_SOURCE, text=True, check=True)
+    cluster.environment["LD_PRELOAD"] = str(library_path)
+    backup = cluster.start_command("backup", "create", path)
+    del cluster.environment["LD_PRELOAD"]
+    process = psutil.Process(backup.child.pid)
+    wait_until(lambda: process.status() == psutil.STATUS_STOPPED, "pause after the first record")
+    restore_coordinators(cluster, snapshots)
+    recover_after_all_reports(cluster)
+    process.resume()
+    backup.wait_for_exit().expect_error(EXIT_UNAVAILABLE, "during the backup")
+    assert path.read_bytes() == content
 
 
 def test_coordinator_that_was_not_restored_joins_the_restored_ones(cluster, workload):

@@ -45,15 +45,16 @@ pub fn build_snapshot_record(machine: &StateMachine, applied: &Applied) -> Backu
     // If this disk misses a restore, only the `Lineage` of its snapshot shows that its rows are of another log.
     let current = machine.prepare_snapshot();
     machine.store_snapshot(Snapshot { snapshot: encode_record(&current).into(), meta: current.meta });
-    BackupRecord { bytes: encode_record(applied).into(), next: Some(BackupCursor::default()) }
+    let timeline = Some(applied.state.get_head_position().timeline);
+    BackupRecord { bytes: encode_record(applied).into(), next: Some(BackupCursor::default()), timeline }
 }
 
 /// Returns the rows that follow `after`. It blocks.
 pub fn build_rows_record(machine: &StateMachine, after: BackupCursor) -> BackupRecord {
     // The leader may have changed since the snapshot was read, so each call writes the buffered rows.
-    machine.prepare_snapshot();
+    let timeline = Some(machine.prepare_snapshot().state.get_head_position().timeline);
     let rows = machine.get_history().read_rows(after, BATCH_BYTES);
-    BackupRecord { bytes: encode_record(&rows).into(), next: rows.last().map(|row| row.key) }
+    BackupRecord { bytes: encode_record(&rows).into(), next: rows.last().map(|row| row.key), timeline }
 }
 
 /// `snapshot` is the result of `build_snapshot_record`, which the caller writes next.

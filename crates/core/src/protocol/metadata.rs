@@ -188,4 +188,7 @@ pub struct BackupRecord {
     pub bytes: ByteBuf,
     /// `None` in the last record.
     pub next: Option<BackupCursor>,
+    /// The records of two timelines may be of different logs. `None` from a leader before release 0.6.0.
+    #[serde(default)]
+    pub timeline: Option<TimelineId>,
 }

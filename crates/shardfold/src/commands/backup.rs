@@ -6,7 +6,7 @@ use clap::Subcommand;
 use serde_json::json;
 use shardfold_config::{CoordinatorConfig, Profile, build_file_error, format_size};
 use shardfold_coordinator::{restore_backup, write_backup_header, write_backup_record};
-use shardfold_core::error::Result;
+use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::settings::NodeRole;
 
 use crate::context::Context;
@@ -63,9 +63,13 @@ async fn create_backup(path: &Path, context: &Context) -> Result<u64> {
     let target = path.canonicalize().or_else(|_| std::path::absolute(path)).map_err(build_error)?;
     let directory = target.with_file_name("");
     let mut file = tempfile::NamedTempFile::new_in(&directory).map_err(build_error)?;
-    let mut cursor = None;
+    let (mut cursor, mut first_timeline) = (None, None);
     loop {
         let record = client.read_backup(cursor).await?;
+        if record.timeline.is_some_and(|timeline| timeline != *first_timeline.get_or_insert(timeline)) {
+            let message = "the coordinators were restarted or restored during the backup; repeat the command";
+            return Err(Error::new(ErrorCode::Unavailable, message));
+        }
         if cursor.is_none() {
             write_backup_header(&mut file, &profile.credentials.ca_certificate, &record.bytes).map_err(build_error)?;
         }
