@@ -9,7 +9,7 @@ So it was beside Accelerate's state in a subdirectory after a PEFT save.
 
 **First fix.** Wrappers' attributes and a LoRA adapter's name are ignored, and the exception covers only `adapter_model.safetensors`.
 
-**Second fix.** Shapes identify a renamed model. Under a library's stem, over half of them suffice, because libraries also fuse tensors. Any other safetensors or `torch.save` file needs
+**Second fix.** Shapes identify a renamed model. Under a library's stem, over half of them suffice in a save of [the model's size](bug-N207-unrelated-model-is-refused.md), because libraries also fuse tensors. Any other safetensors or `torch.save` file needs
 all of them, each with the last component of its name, which an optimizer's state lacks. A pickled module counts if its strings include all components of a tensor's name.
 
 **Evidence.** We built 322 classes of transformers on the meta device, and compared their live and original formats. In 35, no name is common to both.

@@ -15,6 +15,6 @@
 ## A cluster with a part of the model
 
 The same test found that a plain `fetch DIR` replaced a checkpoint of 11 tensors with the 3 that the cluster averages.
-That is now refused if the checkpoint has all of the model's names, and over twice as many in total (`test_fetch_replaces_no_checkpoint_with_a_small_part_of_it`).
+That is now refused if the checkpoint has [over twice as many tensors](bug-N208-part-with-other-names.md) (`test_fetch_replaces_no_checkpoint_with_a_small_part_of_it`).
 A checkpoint with fewer other tensors is still replaced, as documented: downloads have buffers and tied copies, and a change of the model can remove layers.
 The cost is one refusal after a change that removes most tensors.

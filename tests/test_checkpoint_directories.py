@@ -132,6 +132,15 @@ def test_truncated_later_save_is_refused(cluster, tmp_path, name, byte_count):
     expect_refused_submit(cluster, tmp_path, f"{name} is newer")
 
 
+def test_later_model_of_the_same_width_is_ignored(start_cluster, tmp_path):
+    """Most tensors of a transformer are vectors of its width."""
+    model, directory = MODEL | {"head": np.ones((8, 64), np.float32)}, tmp_path / "site"
+    other = dict.fromkeys("abc", MODEL["norm"]) | {"d": np.ones((11, 64), np.float32)}
+    cluster = publish_model(start_cluster, tmp_path, model)
+    save_in_order(directory, {"model.safetensors": model, "reward/model.safetensors": other})
+    cluster.submit_update(1, directory, cluster.open_round([1], min_sites=1)).expect_success()
+
+
 def test_later_npz_archive_is_refused(cluster, tmp_path):
     save_in_order(tmp_path, {"model.safetensors": MODEL})
     np.savez(tmp_path / "samples.npz", images=VECTOR)
@@ -255,6 +264,13 @@ def test_fetch_replaces_no_checkpoint_with_a_small_part_of_it(cluster, tmp_path)
         save_file(MODEL | others, tmp_path / "model.safetensors")
         assert cluster.run_command("fetch", tmp_path).exit_code == exit_code
         assert set(load_file(tmp_path / "model.safetensors")) == set(MODEL | others if exit_code else MODEL)
+
+
+def test_fetch_counts_the_tensors_of_a_checkpoint_without_its_experts(cluster, tmp_path):
+    for name, exit_code in [("other.{}", EXIT_USAGE), ("layer.experts.{}.w1", 0)]:
+        held = {"base.embed": VECTOR} | {name.format(index): VECTOR for index in range(8)}
+        save_file(held, tmp_path / "model.safetensors")
+        assert cluster.run_command("fetch", tmp_path).exit_code == exit_code
 
 
 @pytest.mark.parametrize(

@@ -68,13 +68,13 @@ fn check_partial_model(path: &Path, layout: &Layout) -> Result<()> {
         return Ok(());
     }
     let names: HashSet<_> = directory.list_replaced_tensors(layout)?.into_iter().collect();
-    let (model_count, held_count) =
-        (layout.tensors.len(), names.iter().filter(|name| !layout.metadata.contains_key(*name)).count());
-    if 2 * model_count >= held_count || !layout.tensors.iter().all(|tensor| names.contains(&tensor.name)) {
+    let is_counted = |name: &&String| !layout.metadata.contains_key(*name) && !shapes::is_expert_name(name);
+    let (model_count, held_count) = (layout.tensors.len(), names.iter().filter(is_counted).count());
+    if 2 * model_count >= held_count {
         return Ok(());
     }
     let cause = format!(
-        "the cluster's model is only {model_count} of the {held_count} tensors of its checkpoint, and fetch would delete \
+        "the cluster's model has only {model_count} tensors, and its checkpoint {held_count}, so fetch would delete \
          the others; fetch into another directory, or delete the checkpoint"
     );
     Err(build_file_error(path, cause))
