@@ -21,6 +21,7 @@ the last 1,024 pages of actions, so older pages are not fetched.
 
 A replacement of every aggregator in quick succession still lost them. `node remove` of the only aggregator that has them now waits until another has
 (`test_last_aggregator_with_the_old_records_is_removed_once_another_has_them`, which loses 51 of 60 records on 0.5.0). That can take a quarter of a second for each record, and `--force` does not wait.
+Nor does the removal of an aggregator that has been silent for 15 s, which an independent test, by a model, showed: it may be lost for good, and the leader then does not know what it has.
 `status` does not wait either, because it would stay unhealthy for hours after each replaced disk of a small cluster.
 
 **What remains.** After the loss of the coordinators, only the backup and the aggregators have records. The records since a backup grow without bound and disks do not, so

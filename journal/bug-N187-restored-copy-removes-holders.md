@@ -21,7 +21,8 @@ The message of a suspension also advised to start the coordinators on their late
 
 **Test.** `test_copy_that_has_removed_aggregators_keeps_them_if_a_merge_has_kept_them` and `test_copy_that_has_removed_the_aggregators_of_another_log_does_not_resume` in `tests/test_merges.py`.
 
-**Cost.** A copy that has any removal resumes no earlier than 2 s after the election. A removed aggregator that runs can hold up a restore until `recover --discard-unrecoverable`.
+**Cost.** A copy that has any removal resumes no earlier than 2 s after the election. A removed aggregator that runs can hold up a restore until `recover --discard-unrecoverable`, or until it is stopped and the coordinators restart.
+An independent test, by a model, showed that for a skipped and removed aggregator whose only further change was unconfirmed. Release 0.5.0 resumed there.
 
 **What remains.** In case 2, nothing shows the other log if the removed aggregators do not report within those 2 s, or if the coordinators boot on snapshots. The restored state and every other aggregator
 are then the same as if the other log had never served. Waiting for removed aggregators would make every restore wait for machines that are gone. Their files stay, so a restore of the earlier copy recovers the round.

@@ -92,7 +92,8 @@ impl PositionReports {
         }
         let message = format!(
             "the restored copy has removed aggregators that have run with another log: {}; restore a copy from before \
-             their removal, or run `shardfold recover --discard-unrecoverable` to give up what only they have stored",
+             their removal. To give up what only they have stored, run `shardfold recover --discard-unrecoverable`, or \
+             stop them and restart the coordinators",
             names.join(", ")
         );
         Err(Error::new(ErrorCode::Conflict, message))
