@@ -12,3 +12,6 @@
 
 **Cost.** A `stat` for up to 10,000 more files, and 4 KiB of each that is later. Beyond that number, and in a subdirectory with over 1,000 entries, only the known extensions count:
 a data set must not delay the offer.
+
+**Two regressions of the first fix**, which an independent test, by a model, found, delayed the offer: the index was walked for every subdirectory, and 4 MiB of
+each legacy file were searched. That search now ends with the pickle. Only the test's script, which measures time, shows these.

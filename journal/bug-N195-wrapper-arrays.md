@@ -15,3 +15,5 @@ such as a moving average, stayed the latest round, from which a resumed run cont
 **Test.** `test_nodes_train_from_arrays_that_a_wrapper_puts_into_their_messages` and `test_arrays_that_a_wrapper_only_evaluates_are_not_the_latest_round` in python/tests/test_flower_strategy.py.
 
 **Cost.** One more publish after such an evaluation, which usually replaces that of the next round.
+
+**A gap of the first fix**, which an independent test, by a model, found: a subclass can replace `aggregate_evaluate`. `start` now also publishes the result before it returns.

@@ -14,3 +14,5 @@
 
 **Not changed.** The same test renamed the only checkpoint to `backup.safetensors`, and `fetch` replaced it. That is the documented rule: nothing tells
 such a backup from a checkpoint with a stem of its own, whose loader would miss a result under another name.
+
+**Two gaps of the first fix**, which an independent test, by a model, found: `./model.safetensors` counted as another file, and a configuration with Python's `Infinity` or `NaN` was ignored.

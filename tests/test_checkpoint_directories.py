@@ -422,7 +422,8 @@ def test_fetch_replaces_only_a_checkpoint_with_a_common_tensor(cluster, tmp_path
 
 def test_fetch_is_refused_if_the_configuration_names_other_weights(cluster, tmp_path):
     save_in_order(tmp_path, dict.fromkeys(["model.safetensors", "custom.safetensors"], MODEL))
-    (tmp_path / "config.json").write_text(json.dumps({"transformers_weights": "custom.safetensors"}))
+    config = {"transformers_weights": "./custom.safetensors", "limits": [-np.inf, np.nan]}
+    (tmp_path / "config.json").write_text(json.dumps(config))
     cluster.run_command("fetch", tmp_path).expect_error(EXIT_USAGE, "transformers_weights", "custom")
     (tmp_path / "model.safetensors").unlink()
     cluster.run_command("fetch", tmp_path).expect_success()

@@ -338,12 +338,17 @@ def test_nodes_train_from_arrays_that_a_wrapper_puts_into_their_messages(cluster
     assert grid.run_strategy(build_ones("student"), 2, PerNodeArrays) == {"student": 103}
 
 
-@pytest.mark.parametrize("fraction_evaluate", [0.0, 1.0])
-def test_arrays_that_a_wrapper_only_evaluates_are_not_the_latest_round(cluster, fraction_evaluate):
+@pytest.mark.parametrize(("fraction_evaluate", "calls_super"), [(0.0, True), (1.0, True), (1.0, False)])
+def test_arrays_that_a_wrapper_only_evaluates_are_not_the_latest_round(
+    cluster, fraction_evaluate, calls_super
+):
     class HalvedEvaluation(ShardfoldFedAvg):
         def configure_evaluate(self, server_round, arrays, config, grid):
             record = build_record({"student": arrays["student"].numpy() / 2})
             return super().configure_evaluate(server_round, record, config, grid)
+
+        def aggregate_evaluate(self, server_round, replies):
+            return super().aggregate_evaluate(server_round, replies) if calls_super else None
 
     class EvaluatingGrid(LocalGrid):
         def train_model(self, message, context):

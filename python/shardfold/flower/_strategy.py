@@ -110,7 +110,9 @@ class ShardfoldFedAvg(FedAvg):
         Empty `initial_arrays` continue from the cluster's latest committed round.
         """
         with self._round_cleanup:
-            return super().start(*arguments, **options)
+            result = super().start(*arguments, **options)
+            self._publish_superseded_arrays()  # A subclass may have replaced `aggregate_evaluate`.
+            return result
 
     def build_optimizer(self, server_round: int) -> Optimizer | None:
         """Returns the step that the cluster applies in `server_round`. `None` commits the mean."""
@@ -416,7 +418,10 @@ class ShardfoldFedAvg(FedAvg):
 
     def aggregate_evaluate(self, server_round: int, replies: Iterable[Message]) -> MetricRecord | None:
         """Makes the global model the latest round again, if the nodes have evaluated other arrays."""
+        self._publish_superseded_arrays()
+        return super().aggregate_evaluate(server_round, replies)
+
+    def _publish_superseded_arrays(self) -> None:
         arrays, self._superseded_arrays = self._superseded_arrays, None
         if arrays:
             self._publish_if_changed(arrays)
-        return super().aggregate_evaluate(server_round, replies)

@@ -258,7 +258,7 @@ impl CheckpointDirectory {
         };
         let (OutputNames::Single(entry_name) | OutputNames::Sharded { index_name: entry_name, .. }) = &names;
         if let Some(name) = self.read_config()["transformers_weights"].as_str()
-            && name != entry_name
+            && self.path.join(name) != self.path.join(entry_name)
             && stem != PEFT_STEM
         {
             let cause = format!(
@@ -353,7 +353,10 @@ impl CheckpointDirectory {
 
     /// Returns null without a valid `config.json`.
     fn read_config(&self) -> serde_json::Value {
-        serde_json::from_slice(&std::fs::read(self.path.join("config.json")).unwrap_or_default()).unwrap_or_default()
+        let text = std::fs::read_to_string(self.path.join("config.json")).unwrap_or_default();
+        // Python writes these words for floats that are not finite.
+        let parse_python_json = |_| serde_json::from_str(&text.replace("Infinity", "0").replace("NaN", "0"));
+        serde_json::from_str(&text).or_else(parse_python_json).unwrap_or_default()
     }
 
     /// Returns the stem for a directory that has no checkpoint yet.

@@ -55,9 +55,29 @@ pub(super) fn has_any_tensor(path: &Path, tensor_names: &BTreeSet<String>, shape
         return Ok(false);
     } else if !prefix.windows(LEGACY_MAGIC.len()).take(16).any(|bytes| bytes == LEGACY_MAGIC) {
         return Ok(search_pickle(&prefix, tensor_names, shapes));
+    } else {
+        let mut bytes = prefix;
+        // Doubling keeps a data set's values unread.
+        loop {
+            if let Some(end) = find_legacy_pickle_end(&bytes) {
+                return Ok(search_pickle(&bytes[..end], tensor_names, shapes));
+            }
+            let byte_count = bytes.len() as u64;
+            if (&file).take(byte_count.min(MAX_UNDELIMITED_BYTES.saturating_sub(byte_count))).read_to_end(&mut bytes)?
+                == 0
+            {
+                return Ok(search_pickle(&bytes, tensor_names, shapes));
+            }
+        }
     }
     file.rewind()?;
     Ok(search_pickle(&read_bytes(file, MAX_UNDELIMITED_BYTES)?, tensor_names, shapes))
+}
+
+/// The saved object is the fourth of the legacy format's pickles. Each ends with `STOP`, and starts with the same `PROTO`.
+fn find_legacy_pickle_end(bytes: &[u8]) -> Option<usize> {
+    let boundary = [b'.', bytes[0], bytes[1]];
+    bytes.windows(boundary.len()).enumerate().filter(|(_, window)| *window == boundary).nth(3).map(|(offset, _)| offset)
 }
 
 fn read_bytes(reader: impl Read, max_bytes: u64) -> io::Result<Vec<u8>> {

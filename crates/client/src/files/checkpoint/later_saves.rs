@@ -199,7 +199,8 @@ impl Search<'_> {
                 name.ends_with(".json") || name.ends_with(".safetensors") || zip_saves::has_archive_extension(name);
             !is_known && !name.starts_with('.')
         };
-        let own_names: BTreeSet<_> = self.checkpoint.weight_map.values().filter(|_| depth == 0).collect();
+        let own_names: BTreeSet<_> =
+            if depth == 0 { self.checkpoint.weight_map.values().collect() } else { BTreeSet::new() };
         for name in directory.file_names.iter().filter(is_other).take(MAX_OTHER_FILE_COUNT - self.other_file_count) {
             self.other_file_count += 1;
             let path = directory.path.join(name);
