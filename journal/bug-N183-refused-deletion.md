@@ -8,7 +8,7 @@ next start. Those in `sums/` and `work/` no longer counted toward `disk_limit`.
 **Cause.** A failed deletion was only logged, because a file with a corrupt inode can never be deleted.
 
 **Fix.** Every 10 s the aggregator repeats the failed deletions: up to 1,024 files of `sums/` and `work/`, and every round of `cold/`. A cold round is first checked
-against the retention again. The next start deletes further files, as before.
+against the retention again. The next start deletes further files, as before. A file that seemed damaged is the exception, because it may be intact ([N190](bug-N190-wrong-read-deletes-last-copy.md)).
 
 **Test.** `test_refused_deletions_are_repeated`, which fails without the fix.
 

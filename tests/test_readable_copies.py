@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import re
 import signal
 import time
 
@@ -313,5 +314,31 @@ def test_one_wrong_read_does_not_delete_the_last_copy(start_cluster, workload, o
     assert path.exists()
     for start in [*starts, *cluster.spawn_nodes(["aggregator-1"])]:
         start.wait_for_exit().expect_success()
+    cluster.wait_until_healthy()
+    workload.check_output(cluster.fetch_round(1))
+
+
+@pytest.mark.parametrize("can_delete", [True, False], ids=["failed probe", "refused deletion"])
+def test_start_with_wrong_reads_keeps_the_last_copy(start_cluster, workload, can_delete):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold=False, aggregators=2, slices=1)
+    errors = DiskErrors(cluster, NODE)
+    (path,) = list_round_files(cluster, NODE)
+    cluster.wipe_disk("aggregator-1")
+    cluster.kill_nodes(NODE)
+    errors.corrupt_reads(cluster.get_data_directory(NODE) if can_delete else path)
+    if not can_delete:
+        errors.fail_deletions(path, errno.EIO)
+    (start,) = cluster.spawn_nodes([NODE])
+    log_path = cluster.get_data_directory(NODE).with_name("log")
+    wait_until(
+        lambda: re.search("unreadable sum|cannot delete a file", log_path.read_text()) or not path.exists(),
+        "read",
+    )
+    errors.clear_errors()
+    time.sleep(12)  # Longer than the interval at which refused deletions are repeated.
+    assert path.exists()
+    start.wait_for_exit()
+    cluster.kill_nodes(NODE)
+    cluster.start_nodes(*cluster.list_nodes("aggregator"))
     cluster.wait_until_healthy()
     workload.check_output(cluster.fetch_round(1))

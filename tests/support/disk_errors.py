@@ -36,6 +36,7 @@ ssize_t pread64(int descriptor, void *buffer, size_t count, off64_t offset) {
     read_descriptor_path(descriptor, path);
     if (apply_rule(RULE_PATH "-reads", path)) return -1;
     ssize_t byte_count = call(descriptor, buffer, count, offset);
+    if (byte_count > 0 && apply_rule(RULE_PATH "-all-bytes", path)) *(char *)buffer ^= 1;
     /* The code of this rule is the offset plus 1. It applies once. */
     if (byte_count > 0 && apply_rule(RULE_PATH "-bytes", path) && errno == offset + 1)
         *(char *)buffer ^= remove(RULE_PATH "-bytes") == 0;
@@ -95,6 +96,10 @@ class DiskErrors:
     def corrupt_next_read(self, prefix: Path, offset: int) -> None:
         """Flips a bit in the result of one read at `offset`. The file stays intact."""
         self._rule_path.with_name("rule-bytes").symlink_to(f"{offset + 1}{prefix}")
+
+    def corrupt_reads(self, prefix: Path) -> None:
+        """Flips the same bit in the result of every read. The files stay intact."""
+        self._rule_path.with_name("rule-all-bytes").symlink_to(f"1{prefix}")
 
     def wait_for_corrupt_read(self) -> None:
         wait_until(lambda: not self._rule_path.with_name("rule-bytes").is_symlink(), "corrupt read")

@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, watch};
 use crate::budget::DISK_CHUNK_BYTES;
 use crate::disk_probe::probe_disk;
 use crate::node::{Node, State};
-use crate::store::{StoredSum, SumReader, delete_file, is_damage, is_read_failure};
+use crate::store::{StoredSum, SumReader, is_damage, is_read_failure};
 use crate::upload::dispatch::update_state;
 
 /// After each sum the scrubber rests this many times as long as it worked.
@@ -40,6 +40,17 @@ fn record_unreadable_sum(state: &mut State, path: &Path, error: &io::Error) {
     state.has_unreadable_sum = true;
 }
 
+/// Returns whether the file is gone. A disk that refuses may have caused the damage too, so the deletion is not repeated.
+fn delete_damaged_file(path: &Path) -> bool {
+    match std::fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            tracing::warn!(?path, %error, "cannot delete a file");
+            false
+        }
+        _ => true,
+    }
+}
+
 /// Repeats `read` while `result` is damage, until two reads in a row report the same. A disk can return wrong bytes of an
 /// intact file, which may be the last copy. If the reads keep differing, the file counts as unreadable and is not deleted.
 async fn confirm_damage<T, F: Future<Output = io::Result<T>>>(
@@ -58,16 +69,21 @@ async fn confirm_damage<T, F: Future<Output = io::Result<T>>>(
     Err(rustix::io::Errno::IO.into())
 }
 
-async fn read_sum_file(node: &Node, path: PathBuf) -> anyhow::Result<Option<StoredSum>> {
+async fn read_sum_file(node: &Arc<Node>, path: PathBuf) -> anyhow::Result<Option<StoredSum>> {
     let read_header = || {
         let path = path.clone();
         node.run_disk_operation(move |staging| SumReader::open(&path, true)?.read_header(staging))
     };
-    match confirm_damage(read_header().await, read_header).await {
+    let result = match read_header().await {
+        // A failed disk may return wrong bytes of an intact file, which the next start must find.
+        Err(error) if is_damage(&error) && detect_disk_failure(node).await => Err(rustix::io::Errno::IO.into()),
+        result => confirm_damage(result, read_header).await,
+    };
+    match result {
         Ok(sum) => return Ok(Some(StoredSum::from_file(&node.directory, sum, path))),
         Err(error) if is_damage(&error) => {
             tracing::warn!(?path, %error, "deleting a damaged sum");
-            delete_file(&path);
+            delete_damaged_file(&path);
         }
         Err(error) if is_read_failure(&error) => record_unreadable_sum(&mut node.state.lock(), &path, &error),
         Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
@@ -76,7 +92,7 @@ async fn read_sum_file(node: &Node, path: PathBuf) -> anyhow::Result<Option<Stor
 }
 
 /// Version 0.1.0 left every kept round in `sums/`. Moves the oldest results to `cold/`, and returns the other files.
-async fn evict_oldest_files(node: &Node) -> anyhow::Result<Vec<PathBuf>> {
+async fn evict_oldest_files(node: &Arc<Node>) -> anyhow::Result<Vec<PathBuf>> {
     let parse_round = |path: &Path| path.file_name()?.to_str()?.split('-').nth(1)?.parse::<RoundId>().ok();
     let (mut file_counts, mut file_count, mut last_evicted) = (BTreeMap::new(), 0, None);
     for path in node.directory.list_sum_files()? {
@@ -332,12 +348,13 @@ async fn find_sum_error(node: &Arc<Node>, stored: &StoredSum) -> io::Result<Opti
 
 fn discard_sum(node: &Arc<Node>, stored: &StoredSum, error: io::Error, handle_loss: impl FnOnce(&mut State)) {
     let (key, path) = (stored.sum.key, stored.get_path());
+    let mut is_deletable = true;
     // A cold file must leave the listings before the leader learns of the loss.
     match stored.is_cold() {
         true if is_damage(&error) && node.directory.cold.delete_sum(stored).is_ok() => {}
         true => node.directory.cold.record_unreadable_file(path),
         // It may have left the index, and be about to move to `cold/`.
-        false if is_damage(&error) => _ = std::fs::remove_file(path),
+        false if is_damage(&error) => is_deletable = delete_damaged_file(path),
         false => {}
     }
     let mut is_replacement = false;
@@ -355,7 +372,9 @@ fn discard_sum(node: &Arc<Node>, stored: &StoredSum, error: io::Error, handle_lo
         handle_loss(state);
         if is_damage(&error) {
             tracing::warn!(?path, %error, "deleting a damaged sum");
-            stored.clone().delete();
+            if is_deletable {
+                stored.clone().delete();
+            }
         } else {
             record_unreadable_sum(state, path, &error);
         }

@@ -21,4 +21,4 @@ pub use directory::DataDirectory;
 pub use index::{StoredSum, SumIndex};
 pub use read_error::{is_damage, is_read_failure, is_unreadable};
 pub use sum_file::{SumReader, SumWriter, write_probe};
-pub use work_file::{WorkFile, delete_file, read_pages, retry_deletions};
+pub use work_file::{WorkFile, read_pages, retry_deletions};
