@@ -1,4 +1,4 @@
-# N190: one wrong read deleted the last copy
+# N190: one wrong read deleted the last copy (partly fixed)
 
 **Found by** an independent test of disk faults, by a model.
 
@@ -17,4 +17,5 @@ the next start reads them again. The deletion of a damaged file is never repeate
 
 **Cost.** A damaged file is read twice.
 
-**Not covered.** A disk that passes its probe and returns the same wrong bytes twice cannot be told from one that stores them. That is [K1](../README.md#known-issues).
+**Open.** A disk that passes its probe and returns the same wrong bytes twice cannot be told from one that stores them. The probe of a full disk proves nothing, so the same holds there, which no run has shown.
+Keeping a damaged file until its repair would avoid the loss, and was not tried. `test_repeated_wrong_read_does_not_delete_the_last_copy` is the expected failure.

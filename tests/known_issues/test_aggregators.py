@@ -1,6 +1,7 @@
 """What an aggregator knows of its disk and its memory."""
 
 from tests.support.command import wait_until
+from tests.support.disk_errors import DiskErrors
 from tests.support.disks import flip_bit
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.memory import read_code_budget
@@ -49,3 +50,17 @@ def test_norm_limit_in_an_open_round_needs_no_disk_space(start_cluster, tmp_path
     )
     with check_promise():
         assert status["latest_committed_round"] == round_number
+
+
+@known_bug("N190", "the same wrong bytes in two reads count as a damaged file")
+def test_repeated_wrong_read_does_not_delete_the_last_copy(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, coordinators=1, slices=1)
+    workload.run_round(cluster)
+    errors = DiskErrors(cluster, "aggregator-0")
+    (path,) = cluster.get_data_directory("aggregator-0").glob("sums/round-1-*-final-*")
+    cluster.wipe_disk("aggregator-1")
+    cluster.kill_nodes("aggregator-0")
+    errors.corrupt_reads(path)
+    cluster.start_nodes("aggregator-0")
+    with check_promise():
+        assert path.exists()
