@@ -25,4 +25,5 @@ On 0.5.0, one of four sites then got a fault during its upload, with the same si
 
 A sudden queue of 10 s does get a live site dropped as silent, which is the rest of [N171](bug-N171-live-site-silent-behind-a-queue.md). Nothing shows that the first runs had one.
 
-**Test.** None, because no run has repeated it. A run that passes does not show that the bug is gone.
+**Test.** The outage of 7 s is the expected failure `test_site_outlasts_an_outage_that_is_shorter_than_the_site_timeout`, which failed in 1 of 8 runs. The likely cause is TCP's backoff,
+plus the wait before a connection is replaced. No fix was tried. The drop as silent has no test, because no run has repeated it. A run that passes does not show that the bug is gone.

@@ -1,6 +1,6 @@
 # Bugs that were seen once
 
-These are in the README's known issues without a test, because no run has repeated them. A run that passes does not show that the bug is gone.
+No run has repeated these symptoms of the README's known issues, so no test shows them. A run that passes does not show that the bug is gone.
 Unless stated, the runs used a build between 0.3.0 and 0.4.0 with the fixes of H15 and H19, on loopback, and on two or three cores that other tests shared.
 
 | ID | First seen | Attempt | Result |
