@@ -1,4 +1,4 @@
-# N185: one pause cost a site its overtime
+# N185: one pause cost a site its overtime (open)
 
 **Found by** the simulator's seeds 41971, 50841 and 59929, the only failures of 40,000 to 59,999 on 0.5.0, and then repeated on real processes.
 
@@ -7,12 +7,9 @@ Without the pause it was accepted.
 
 **Cause.** A site that is behind at most aggregators at once is `is_confirmed_slow` for the round, and every later delay then counts as its own. A pause puts it behind at all of them.
 
-**Fix.** That evidence leaves out the site's longest silence. `is_slow`, which chooses the reason in a round without overtime, is unchanged.
+**Failed attempt.** That evidence left out the site's longest silence. The three seeds and the tests below passed. The fault harness's `late site` then stalled in CI, with a site that
+restarted every 2 s and sent 1 kB each time. At an aggregator that gets none of those bytes, its whole wait is one silence, while its heartbeats report progress. Such a site had the whole
+overtime, so the change was undone. `drop_a_site_that_reports_progress_while_no_aggregator_receives_from_it` fails with it. Leaving out at most one site timeout might fix both, and was not tried.
 
-**Tests.** `test_site_that_has_paused_once_has_the_overtime_when_an_aggregator_link_slows_down` in tests/test_slow_links.py, and
-`give_a_site_the_overtime_after_one_pause_while_the_other_sites_pongs_are_queued`. Both fail without the fix. The three seeds pass with it.
-
-**Cost.** A slow site is confirmed later, by its longest silence. If the other sites are accepted in that time, it has the overtime.
-
-**By design.** Two pauses still count, as does an uplink that is less than half as fast as the median one. Such a site has no overtime if the cluster's links slow down later.
-Leaving out every pause would give the overtime to a site that keeps restarting.
+**Tests.** The expected failures are `test_site_that_has_paused_once_has_the_overtime_when_an_aggregator_link_slows_down` in tests/known_issues/test_slow_links.py, and
+`give_a_site_the_overtime_after_one_pause_while_the_other_sites_pongs_are_queued`.

@@ -104,23 +104,6 @@ def test_site_may_pause_after_a_deadline_that_the_aggregators_missed(start_clust
     workload.check_commit(cluster, round_number, submits)
 
 
-def test_site_that_has_paused_once_has_the_overtime_when_an_aggregator_link_slows_down(
-    start_cluster, workload
-):
-    """The rest of its share takes that link about 25 s, against a deadline of 8 s."""
-    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
-    limit_ingress(cluster, ["aggregator-0"], None)
-    round_number = cluster.open_round(cutoff="8s", deadline="8s", max_overtime="5m")
-    submits = workload.start_submits(cluster, round_number, workload.sites[1:])
-    submits[1] = workload.start_submit(cluster, 1, round_number, max_rate=workload.get_rate(1))
-    submits[1].wait_for_bytes_sent(1)
-    submits[1].send_signal(signal.SIGSTOP)
-    time.sleep(4)
-    limit_ingress(cluster, ["aggregator-0"], 1.2)
-    submits[1].send_signal(signal.SIGCONT)
-    workload.check_commit(cluster, round_number, submits)
-
-
 def test_sites_that_stall_together_outlast_the_timeout(start_cluster, workload):
     """Like sites on one starved machine, they send neither bytes nor heartbeats."""
     cluster = start_cluster(workload.model_path, workload.sites, site_timeout="5s")

@@ -1,9 +1,13 @@
 """Links that are slow."""
 
+import signal
+import time
+
 from tests.support.command import EXIT_REFUSED
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.workload import Workload
 from tests.test_link_queues import list_aggregator_ports, submit_last_site_after_slowdown
+from tests.test_slow_links import limit_ingress
 
 
 @known_bug("K9", "the last site is dropped as slow when a policer slows the aggregators' links", is_race=True)
@@ -36,3 +40,25 @@ def test_lone_site_is_not_blamed_for_slowed_aggregator_links_without_overtime(st
     error = result.expect_error(EXIT_REFUSED)
     with check_promise():
         assert error["error"] == "dropped_overtime", error
+
+
+@known_bug("N185", "one pause counts as evidence that a site is slow", is_race=True)
+def test_site_that_has_paused_once_has_the_overtime_when_an_aggregator_link_slows_down(
+    start_cluster, tmp_path
+):
+    """The rest of its share takes that link about 25 s, against a deadline of 8 s."""
+    workload = Workload(tmp_path / "updates", range(1, 9), element_count=4_000_037)
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    limit_ingress(cluster, ["aggregator-0"], None)
+    round_number = cluster.open_round(cutoff="8s", deadline="8s", max_overtime="5m")
+    submits = workload.start_submits(cluster, round_number, workload.sites[1:])
+    submits[1] = workload.start_submit(cluster, 1, round_number, max_rate=workload.get_rate(1))
+    submits[1].wait_for_bytes_sent(1)
+    submits[1].send_signal(signal.SIGSTOP)
+    time.sleep(4)
+    limit_ingress(cluster, ["aggregator-0"], 1.2)
+    submits[1].send_signal(signal.SIGCONT)
+    result = submits[1].wait_for_exit()
+    with check_promise():
+        assert result.last_line.get("error") != "dropped_slow", result.last_line
+    result.expect_success()

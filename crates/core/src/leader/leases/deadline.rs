@@ -31,12 +31,6 @@ impl SiteWait {
         self.exceeds_median(SLOW_FACTOR, REPLY_TIMEOUT.as_millis() as u64)
     }
 
-    /// Like `is_behind`, without the site's longest pause. The median already includes the wait for a first connection.
-    pub(super) fn is_behind_without_pause(&self) -> bool {
-        let pause_ms = self.peak_silent_ms.saturating_sub(self.setup_ms);
-        Self { wait_ms: self.wait_ms.saturating_sub(pause_ms), ..*self }.is_behind()
-    }
-
     /// Returns whether the site has taken over `factor` times the median site's time, and over `min_lag_ms` longer.
     fn exceeds_median(&self, factor: u64, min_lag_ms: u64) -> bool {
         self.wait_ms > self.scale_median_ms(factor) && self.get_lag_ms() > min_lag_ms
@@ -127,9 +121,9 @@ impl Review<'_> {
     }
 
     /// Returns whether the current reports show that the site, and not the link of one aggregator, causes its delay.
-    pub(super) fn is_own_delay(&self, observations: &[Observation], is_behind: fn(&SiteWait) -> bool) -> bool {
-        self.find_cluster_majority(observations, is_behind).is_some()
-            || observations.iter().any(|o| is_behind(o.wait) && o.is_below_fair_share())
+    pub(super) fn is_own_delay(&self, observations: &[Observation]) -> bool {
+        self.find_cluster_majority(observations, SiteWait::is_behind).is_some()
+            || observations.iter().any(|o| o.wait.is_behind() && o.is_below_fair_share())
     }
 
     /// While `is_delay_common`, a comparison with the sites that finished earlier says nothing about this one.

@@ -68,7 +68,7 @@ struct SiteRecord {
     stalled_aggregators: Vec<AggregatorIndex>,
     /// `is_own_delay` has held in this round. Its evidence ends when other sites or aggregators finish.
     is_slow: bool,
-    /// It has also held without the site's longest pause, and without the aggregators whose own links were suspect.
+    /// It has also held without the aggregators whose own links were suspect.
     is_confirmed_slow: bool,
     /// Its heartbeat is overdue, but an aggregator receives its payloads or pongs.
     is_responsive: bool,
@@ -244,9 +244,8 @@ impl SiteMonitor {
                 self.awaited_sites.push(site);
                 self.lag_ms.entry(site).and_modify(|longest| *longest = lag_ms.max(*longest)).or_insert(lag_ms);
             }
-            record.is_slow |= review.is_own_delay(observations, SiteWait::is_behind);
-            record.is_confirmed_slow |=
-                review.is_own_delay(&select_conclusive(observations), SiteWait::is_behind_without_pause);
+            record.is_slow |= review.is_own_delay(observations);
+            record.is_confirmed_slow |= review.is_own_delay(&select_conclusive(observations));
         }
     }
 
