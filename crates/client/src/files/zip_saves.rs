@@ -77,7 +77,10 @@ pub(super) fn has_any_tensor(path: &Path, tensor_names: &BTreeSet<String>, shape
 /// The saved object is the fourth of the legacy format's pickles. Each ends with `STOP`, and starts with the same `PROTO`.
 fn find_legacy_pickle_end(bytes: &[u8]) -> Option<usize> {
     let boundary = [b'.', bytes[0], bytes[1]];
-    bytes.windows(boundary.len()).enumerate().filter(|(_, window)| *window == boundary).nth(3).map(|(offset, _)| offset)
+    // The integer 163,886 has the same bytes and then a zero, which is no opcode.
+    let is_boundary = |window: &[u8]| window.starts_with(&boundary) && window[boundary.len()] != 0;
+    let windows = bytes.windows(boundary.len() + 1).enumerate();
+    windows.filter(|(_, window)| is_boundary(window)).nth(3).map(|(offset, _)| offset)
 }
 
 fn read_bytes(reader: impl Read, max_bytes: u64) -> io::Result<Vec<u8>> {
@@ -206,4 +209,13 @@ fn has_module(pickle: &[u8], tensor_names: &BTreeSet<String>) -> bool {
         missing_components.remove(text);
     }
     tensor_names.iter().any(|name| name.split('.').all(|component| !missing_components.contains(component)))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn find_the_end_of_a_legacy_pickle_behind_an_integer_that_resembles_it() {
+        let bytes = b"\x80\x02N.\x80\x02N.\x80\x02N.\x80\x02J.\x80\x02\x00.\x80\x02].";
+        assert_eq!(super::find_legacy_pickle_end(bytes), Some(19));
+    }
 }
