@@ -54,23 +54,6 @@ def test_site_that_sends_alone_over_slow_aggregator_links_has_its_allowance(
     workload.check_commit(cluster, round_number, submits)
 
 
-def test_several_last_sites_have_the_overtime_when_the_aggregator_links_slow_down(start_cluster, workload):
-    """Five sites have sent, and stay connected. The others need over 25 s, against a deadline of 15 s."""
-    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
-    aggregators = cluster.list_nodes("aggregator")
-    limit_ingress(cluster, aggregators, None)
-    opened_at = time.monotonic()
-    round_number = cluster.open_round(cutoff="15s", deadline="15s", max_overtime="5m")
-    submits = workload.start_submits(cluster, round_number, workload.sites[:5])
-    for submit in submits.values():
-        submit.wait_for_bytes_sent(workload.update_bytes)
-    limit_ingress(cluster, aggregators, 3)
-    if time.monotonic() > opened_at + 10:
-        pytest.skip("the first sites took over 10 s, so the others could be late")
-    submits |= workload.start_submits(cluster, round_number, workload.sites[5:])
-    workload.check_commit(cluster, round_number, submits)
-
-
 def test_slow_link_that_all_aggregators_share_drops_no_site(start_cluster, workload):
     """The round takes over 22 s, against a deadline of 6 s."""
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")

@@ -3,6 +3,8 @@
 import signal
 import time
 
+import pytest
+
 from tests.support.command import EXIT_REFUSED
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.workload import Workload
@@ -62,3 +64,25 @@ def test_site_that_has_paused_once_has_the_overtime_when_an_aggregator_link_slow
     with check_promise():
         assert result.last_line.get("error") != "dropped_slow", result.last_line
     result.expect_success()
+
+
+@known_bug("N186", "several last sites can be dropped as slow behind slowed aggregator links", is_race=True)
+def test_several_last_sites_have_the_overtime_when_the_aggregator_links_slow_down(start_cluster, tmp_path):
+    """Five sites have sent, and stay connected. The others need over 25 s, against a deadline of 15 s."""
+    workload = Workload(tmp_path / "updates", range(1, 9), element_count=4_000_037)
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    aggregators = cluster.list_nodes("aggregator")
+    limit_ingress(cluster, aggregators, None)
+    opened_at = time.monotonic()
+    round_number = cluster.open_round(cutoff="15s", deadline="15s", max_overtime="5m")
+    submits = workload.start_submits(cluster, round_number, workload.sites[:5])
+    for submit in submits.values():
+        submit.wait_for_bytes_sent(workload.update_bytes)
+    limit_ingress(cluster, aggregators, 3)
+    if time.monotonic() > opened_at + 10:
+        pytest.skip("the first sites took over 10 s, so the others could be late")
+    submits |= workload.start_submits(cluster, round_number, workload.sites[5:])
+    errors = [submit.wait_for_exit().last_line.get("error") for submit in submits.values()]
+    with check_promise():
+        assert "dropped_slow" not in errors
+    workload.check_commit(cluster, round_number, submits)
