@@ -27,7 +27,7 @@ existing single file stays one, and `submit` refuses two complete forms.
 | A digest in the name | One rename switches rounds, but diffusers never deletes such shards, so a saved directory holds the model twice |
 | The old names, through a temporary index and hard links | Whole after a crash, but a process that loads shard by shard during a fetch mixes two rounds without an error |
 | The libraries' pattern, with a shard count that the old index does not use | One rename switches rounds, the libraries delete the shards, and a slow reader gets a missing file. A load that spans two fetches can mix |
-| That pattern, with [the round in the count](bug-K24-shard-names.md) (chosen) | The same, and no name returns |
+| That pattern, with [the round in the count](bugs/K24-shard-names.md) (chosen) | The same, and no name returns |
 
 ## Choosing the newer of two checkpoints
 

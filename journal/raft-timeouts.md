@@ -26,7 +26,7 @@ each change of vote, for four times as long as storing that vote took. On a fast
 The same change turned off openraft's heartbeat suppression after a lost quorum, so the table does not separate the two. By its
 documentation, suppression silences a leader for 2 s after any 900 ms without a quorum, which a slow first commit always
 triggers. Without it one case stalled until the network healed: five coordinators, one dead, and a leader that reaches only one
-of the others. [K26](bug-K26-restart-beside-stopped-coordinator.md) has its fix.
+of the others. [K26](bugs/K26-restart-beside-stopped-coordinator.md) has its fix.
 
 **A leader behind an inbound firewall.** A partition test dropped only the connections to the leader. Raft uses the leader's
 outgoing connections, so it stayed leader while no site could reach it, and the round hung. Two remedies were considered:

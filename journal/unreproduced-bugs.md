@@ -8,6 +8,6 @@ Unless stated, the runs used a build between 0.3.0 and 0.4.0 with the fixes of H
 | K7 | [444 s instead of 70](sender-limit.md), with 5.8 bytes sent for each accepted one | Two rounds of 1,800 x 12 MB with dropouts, restarts and a spool of 150 MB | 123 and 135 s, at 1.15 and 1.21 bytes |
 | K7 | The same | Before 0.5.0, one round of 1,800 x 4 MB on two aggregators, with dropouts, restarts, a killed leader and a spool of 50 MB | 161 s, at 1.93 bytes. No run compared it with another build |
 | K7 | The same | Before 0.6.0, one round of 1,800 x 6 MB on four cores, with dropouts, restarts, stalls, a cap of 96 MB and a spool of 50 MB | 88 s, at 1.72 bytes |
-| K10 | [A healthy site was dropped as silent](bug-K10-healthy-site-dropped-as-silent.md) | 34 rounds, which that file lists | No site was dropped as silent |
+| K10 | [A healthy site was dropped as silent](bugs/K10-healthy-site-dropped-as-silent.md) | 34 rounds, which that file lists | No site was dropped as silent |
 
 K14 and K29 had no script either. Both were reproduced, and have tests.

@@ -5,11 +5,11 @@ read each with its commit, and decided whether it hides a broken promise.
 
 | | Change | Hides a broken promise? | Outcome |
 |---|---|---|---|
-| W1 | The lone site behind slow aggregator links got a deadline of 90 s instead of 10, which its upload of 18 s never reaches | **Yes**, K9: it is dropped 22 s into an overtime of 5 minutes | The case is back, and passes since [K9](bug-K9-last-site-behind-slow-aggregator-links.md) |
+| W1 | The lone site behind slow aggregator links got a deadline of 90 s instead of 10, which its upload of 18 s never reaches | **Yes**, K9: it is dropped 22 s into an overtime of 5 minutes | The case is back, and passes since [K9](bugs/K9-last-site-behind-slow-aggregator-links.md) |
 | | Three tests of slow links gained `max_overtime` | No. With equal cutoff and deadline, all bytes are due by the cutoff, and other tests require that | Kept |
 | W2 | The harness damages no second disk while a flipped bit remains, and two overlapping disk failures disable three checks | **In part**, K1: `status` was `healthy` meanwhile, and a removal gave up the intact copy. Two copies cannot survive two damaged disks | Drains and removals verify first. The rest is an expected failure |
 | | A failing disk counts as a holder | No. It counts only during the injected fault, which destroys the evidence. But the harness missed L15, because none of its disks stays failed | Narrowed to the slices whose files the fault hit. `tests/test_readable_copies.py` holds that fault |
-| W3 | A stale `fetch` is excused during a partial restore | **Yes**, K3 | [Fixed](bug-K3-skip-silent-reuses-numbers.md), and the exemption is removed |
+| W3 | A stale `fetch` is excused during a partial restore | **Yes**, K3 | [Fixed](bugs/K3-skip-silent-reuses-numbers.md), and the exemption is removed |
 | | Revocations are checked only while every aggregator runs | **Yes**, K19: skipped revocations do not hold until then | Kept, because no fix is possible. It is a known issue |
 | W4 | A simulated handshake skips the uplink's queue | **Yes**, K11. It is right for other connections' unsent blocks, but the model has no queue on the link, where a real handshake waits | A test on real processes |
 | W5 | Queued blocks take the uplink's current rate, and one slice on one connection has a longer progress timeout | No. A real link does the former. The timeout is computed from the rates and round trips, so a stall still fails | Kept |

@@ -1,0 +1,3 @@
+# N73: a duplicate of N69
+
+See [N69](N69-revoked-after-acceptance.md).
