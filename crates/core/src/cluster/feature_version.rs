@@ -35,18 +35,20 @@ impl FeatureVersion {
     pub const V4: Self = Self(4);
     /// Release 0.5.0.
     pub const V5: Self = Self(5);
-    /// Release 0.6.0. A new cluster starts with it.
+    /// Release 0.6.0.
     pub const V6: Self = Self(6);
+    /// Release 0.7.0. A new cluster starts with it.
+    pub const V7: Self = Self(7);
 
     pub fn get_supported() -> Self {
-        fail::fail_point!("next-release", |_| Self(7));
-        Self::V6
+        fail::fail_point!("next-release", |_| Self(8));
+        Self::V7
     }
 }
 
 impl Command {
     fn get_feature_version(&self) -> FeatureVersion {
-        fail::fail_point!("next-release", matches!(self, Self::SetMaxWeight { .. }), |_| FeatureVersion(7));
+        fail::fail_point!("next-release", matches!(self, Self::SetMaxWeight { .. }), |_| FeatureVersion(8));
         match self {
             Self::ChangeRound { change: RoundChange::MarkStateMissing, .. } => FeatureVersion::V4,
             Self::ConfirmRemoval { .. } => FeatureVersion::V5,
