@@ -270,3 +270,23 @@ def test_stale_sites_overlap_their_stages(tmp_path, max_staleness, expected_boun
     assert (report["verified"], report["accepted_count"], report["round_count"]) == (True, 6, 3)
     assert report["period_lower_bound_seconds"] == pytest.approx(expected_bound)
     assert report["period_seconds"] >= 1.0 + (max_staleness == 1) * report["download_seconds"]
+
+
+def test_timeline_has_the_samples_and_the_phases_of_a_period(tmp_path):
+    options = {
+        "sites": 10,
+        "update_size": "4MB",
+        "uplink": "2MB/s",
+        "training_time": "1s",
+        "timeline": "300ms",
+    }
+    result = run_bench(tmp_path, "--no-compression", **options)
+    report = result.expect_success()
+    samples = [event for event in result.lines if event.get("event") == "sample"]
+    phases = {phase["phase"]: phase for phase in report["phases"]}
+    assert list(phases) == ["download", "offer", "first_byte", "last_byte", "acceptance"]
+    assert phases["offer"]["first_seconds"] >= phases["download"]["first_seconds"] + 1
+    assert phases["last_byte"]["median_seconds"] >= phases["first_byte"]["median_seconds"] + 1
+    assert phases["last_byte"]["last_seconds"] <= report["period_seconds"]
+    assert samples[0]["sent_bytes"] == 0 < samples[-1]["sent_bytes"] <= report["sent_bytes"]
+    assert samples[-1]["download_bytes"] == report["download_bytes"]

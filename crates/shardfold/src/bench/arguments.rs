@@ -78,6 +78,9 @@ pub struct RoundArguments {
     /// Write what this share's sites and operator were told, for the fault harness's checker
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
+    /// Print the use of the links, cores and disks at this interval, and when the sites completed each phase
+    #[arg(long, value_name = "INTERVAL", num_args = 0..=1, default_missing_value = "5s", value_parser = parse_duration)]
+    pub timeline: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]

@@ -22,10 +22,12 @@ use super::check::{check_memory, check_outcomes, check_result};
 use super::history::{HistoryFile, RoundHistory};
 use super::kept_result::MAX_KEPT_RESULT_BYTES;
 use super::local::TemporaryCluster;
+use super::phases::list_phases;
 use super::pool::{WorkerPool, compute_process_count};
 use super::report::{DownloadReport, PeriodReport, RoundReport};
 use super::site::{Period, SiteResult, Traffic};
 use super::synthetic::UpdateGenerator;
+use super::timeline::Timeline;
 use super::usage::Counters;
 use super::worker::{Preparation, load_site_profile};
 use crate::commands::round::get_abort_error;
@@ -248,7 +250,7 @@ impl<'a> Driver<'a> {
         if let Some(operator) = &self.operator {
             counters.update_after_reports(operator, self.cluster).await?;
         }
-        let (start_counters, start_cpu_seconds) = (counters.clone(), self.pool.read_cpu_seconds());
+        let (start_counters, start_site_cpu_seconds) = (counters.clone(), self.pool.read_cpu_seconds());
 
         let requested_at = Instant::now();
         let base = arguments.rounds.training_time.and(self.last_result);
@@ -271,7 +273,16 @@ impl<'a> Driver<'a> {
         let total_bytes = own_plans.iter().filter(|plan| plan.is_healthy()).count() as u64 * report.update_bytes;
         let sent_bytes = Cell::new(0);
         let take_sample = || ProgressSample { label: "uploading", done_bytes: sent_bytes.get(), total_bytes };
+        let print_timeline = async {
+            let Some((interval, operator)) = arguments.rounds.timeline.zip(self.operator.as_ref()) else {
+                return Ok(());
+            };
+            let (pool, start_counters) = (&self.pool, &start_counters);
+            let timeline = Timeline { operator, pool, round, opened_at, start_counters, start_site_cpu_seconds };
+            timeline.print_samples(interval, self.display.output).await
+        };
         let results = tokio::select! {
+            Err(error) = print_timeline => Err(error),
             results = self.display.show_during(transfers, take_sample) => results,
             Err(error) = self.watch_upload(&sent_bytes, total_bytes, &mut counters, &mut report.killed_nodes) => Err(error),
         };
@@ -290,8 +301,9 @@ impl<'a> Driver<'a> {
         report.last_byte_to_commit_seconds =
             end.time.duration_since(upload.last_byte_at).unwrap_or_default().as_secs_f64();
         report.usage = counters.compute_usage_since(&start_counters);
-        report.site_cpu_seconds = self.pool.read_cpu_seconds() - start_cpu_seconds;
+        report.site_cpu_seconds = self.pool.read_cpu_seconds() - start_site_cpu_seconds;
         report.download = download;
+        report.phases = list_phases(end.time - end.elapsed, &upload.sites, plans);
         if let Some(period) = period {
             self.record_period(period, plans, &upload.sites, &end, report);
         }

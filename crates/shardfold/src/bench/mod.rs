@@ -9,6 +9,7 @@ mod history;
 mod kept_result;
 mod local;
 mod network;
+mod phases;
 mod pool;
 mod predict;
 mod preset;
@@ -16,6 +17,7 @@ mod report;
 mod site;
 mod site_runtimes;
 mod synthetic;
+mod timeline;
 mod usage;
 mod worker;
 mod workload;
@@ -31,6 +33,7 @@ pub use self::arguments::BenchArguments;
 use self::driver::Driver;
 use self::local::{DEFAULT_PARENT_DIRECTORY, TemporaryCluster};
 pub use self::network::LinkArguments;
+use self::phases::format_phases;
 pub use self::predict::{PlanArguments, run_plan};
 pub use self::preset::expand_workload;
 use self::report::Summary;
@@ -72,7 +75,11 @@ pub async fn run_bench(arguments: BenchArguments, context: &Context) -> CommandR
     }?;
     let problems = &summary.median.problems;
     let error = (!problems.is_empty()).then(|| Error::new(ErrorCode::VerificationFailed, problems.join("; ")));
-    output.finish_command(&summary, summary.format_text(), error)
+    let mut text = summary.format_text();
+    if arguments.rounds.timeline.is_some() {
+        text += &format!("\n{}", format_phases(&summary.median.phases));
+    }
+    output.finish_command(&summary, text, error)
 }
 
 async fn run_rounds(mut driver: Driver<'_>, arguments: &BenchArguments, context: &Context) -> Result<Summary, Error> {

@@ -89,6 +89,10 @@ impl WorkerPool {
         Ok(self.call_all::<u64>(|_| WorkerRequest::GetSentBytes).await?.into_iter().sum())
     }
 
+    pub async fn get_download_bytes(&self) -> Result<u64> {
+        Ok(self.call_all::<u64>(|_| WorkerRequest::GetDownloadBytes).await?.into_iter().sum())
+    }
+
     /// Returns the processes' user and system time so far.
     pub fn read_cpu_seconds(&self) -> f64 {
         self.workers.iter().filter_map(|worker| read_cpu_seconds(worker.child.id()?)).sum()

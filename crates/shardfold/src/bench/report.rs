@@ -7,6 +7,7 @@ use shardfold_config::{format_duration, format_rate, format_size};
 use shardfold_core::ids::{NodeName, RoundId};
 use shardfold_core::protocol::view::Explanation;
 
+use super::phases::PhaseReport;
 use super::usage::Usage;
 
 /// One round. With several shares, `sent_bytes`, the last byte and the download cover this share's sites.
@@ -37,6 +38,7 @@ pub struct RoundReport {
     pub download: Option<DownloadReport>,
     #[serde(flatten)]
     pub period: Option<PeriodReport>,
+    pub phases: Vec<PhaseReport>,
     pub explanation: Option<Explanation>,
     pub verification_seconds: Option<f64>,
     /// `None` on a share that does not compare the result with the reference, and found no other problem.

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardfold_client::{
-    Client, DiscardSink, FetchOptions, PreparedUpdate, Progress, RangeSink, RangeSource, SubmitOptions, Update,
+    Client, DiscardSink, FetchOptions, Phase, PreparedUpdate, Progress, RangeSink, RangeSource, SubmitOptions, Update,
 };
 use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
@@ -79,6 +79,15 @@ impl std::iter::Sum for Traffic {
     }
 }
 
+/// What polling a site's upload has shown.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct UploadTimes {
+    sent_bytes: u64,
+    pub first_byte_at: Option<SystemTime>,
+    pub last_byte_at: Option<SystemTime>,
+    pub accepted_at: Option<SystemTime>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct SiteResult {
     pub site: SiteId,
@@ -88,6 +97,7 @@ pub struct SiteResult {
     pub downloaded_at: SystemTime,
     pub trained_at: SystemTime,
     pub offered_at: SystemTime,
+    pub upload_times: UploadTimes,
 }
 
 pub struct SyntheticSite {
@@ -101,6 +111,8 @@ pub struct SyntheticSite {
     update: OnceCell<PreparedUpdate>,
     /// The counters before and after a restart.
     progress: [Progress; 2],
+    download_progress: Progress,
+    upload_times: Mutex<UploadTimes>,
 }
 
 /// Injects a site's fault where the client reads the update: an error ends the submit, and a wait hangs its thread.
@@ -162,11 +174,30 @@ impl SyntheticSite {
             source,
             update: OnceCell::new(),
             progress,
+            download_progress: Progress::default(),
+            upload_times: Mutex::default(),
         }
     }
 
     pub fn measure_upload(&self) -> Traffic {
         self.progress.iter().map(Traffic::from).sum()
+    }
+
+    pub fn get_download_bytes(&self) -> u64 {
+        self.download_progress.get_transferred_bytes()
+    }
+
+    /// Attributes the upload's progress since the last call to `time`.
+    pub fn record_upload_times(&self, time: SystemTime) -> UploadTimes {
+        let (sent_bytes, mut times) = (self.measure_upload().payload_bytes, self.upload_times.lock());
+        if std::mem::replace(&mut times.sent_bytes, sent_bytes) != sent_bytes {
+            times.first_byte_at.get_or_insert(time);
+            times.last_byte_at = Some(time);
+        }
+        if self.progress.iter().any(|progress| matches!(progress.get_phase(), Phase::Accepted | Phase::Finished)) {
+            times.accepted_at.get_or_insert(time);
+        }
+        *times
     }
 
     /// Validates and checksums the update, unless that is done.
@@ -190,6 +221,7 @@ impl SyntheticSite {
             max_rate: self.plan.uplink,
             is_uncompressed: self.is_uncompressed,
             reference,
+            progress: self.download_progress.clone(),
             ..Default::default()
         };
         self.client.fetch_to_sink(&result, sink, &options).await?;
@@ -204,7 +236,8 @@ impl SyntheticSite {
             Some(Period { max_staleness: 1.., .. }) => tokio::try_join!(training, upload)?,
             _ => (training.await?, upload.await?),
         };
-        Ok(SiteResult { site: self.plan.site, error, download, downloaded_at, trained_at, offered_at })
+        let upload_times = self.record_upload_times(SystemTime::now());
+        Ok(SiteResult { site: self.plan.site, error, download, downloaded_at, trained_at, offered_at, upload_times })
     }
 
     /// Returns the download's traffic, and the ends of the download and the training.

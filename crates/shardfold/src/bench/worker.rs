@@ -87,6 +87,8 @@ pub enum WorkerRequest {
     Upload(RoundId, Option<Period>),
     /// Replies the payload bytes that the current upload has sent, as `u64`.
     GetSentBytes,
+    /// Replies the payload bytes that the sites of this round have downloaded, as `u64`.
+    GetDownloadBytes,
     /// Every site downloads and verifies the round. Replies `Traffic`.
     Download(RoundId),
 }
@@ -133,6 +135,7 @@ impl Worker {
             }
             WorkerRequest::Upload(round, period) => json!(upload_updates(&sites, round, period).await?),
             WorkerRequest::GetSentBytes => json!(measure_uploads(&sites).payload_bytes),
+            WorkerRequest::GetDownloadBytes => json!(sites.iter().map(|site| site.get_download_bytes()).sum::<u64>()),
             WorkerRequest::Download(round) => {
                 let downloads = sites.iter().cloned().enumerate().map(|(index, site)| {
                     run_site_task(index, sites.len(), async move { site.download_result(round).await })
@@ -184,16 +187,14 @@ async fn upload_updates(sites: &[Arc<SyntheticSite>], round: RoundId, period: Op
     let uploads =
         present_sites.map(|(index, site)| run_site_task(index, sites.len(), site.clone().run_round(round, period)));
     let mut uploads = std::pin::pin!(try_join_all(uploads));
-    let (mut sent_bytes, mut last_byte_at) = (0, SystemTime::now());
+    let started_at = SystemTime::now();
     loop {
         let polled_at = SystemTime::now();
         let outcomes = tokio::time::timeout(LAST_BYTE_POLL_INTERVAL, &mut uploads).await;
-        let current_bytes = measure_uploads(sites).payload_bytes;
-        if current_bytes != sent_bytes {
-            // The start of the interval, so that the time from the last byte to the commit is never understated.
-            (sent_bytes, last_byte_at) = (current_bytes, polled_at);
-        }
+        // The start of the interval, so that the time from the last byte to the commit is never understated.
+        let last_byte_at = sites.iter().filter_map(|site| site.record_upload_times(polled_at).last_byte_at).max();
         if let Ok(outcomes) = outcomes {
+            let last_byte_at = last_byte_at.unwrap_or(started_at);
             return Ok(UploadResult { traffic: measure_uploads(sites), last_byte_at, sites: outcomes? });
         }
     }
