@@ -17,11 +17,6 @@ def build_copy_error(name: str) -> InvalidInputError:
     )
 
 
-def has_process_group() -> bool:
-    distributed = sys.modules.get("torch.distributed")
-    return bool(distributed and distributed.is_available() and distributed.is_initialized())
-
-
 def check_fsdp1_copies(target: Any) -> None:
     """`FullyShardedDataParallel` marks its full tensors, and any state dict names the modules it is from."""
     is_wrapped = any("_fsdp_wrapped_module" in prefix for prefix in getattr(target, "_metadata", ()))

@@ -12,12 +12,13 @@ import sys
 import tempfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias, Union
 
 from shardfold import _native
 from shardfold._overlap import has_offset_in_range
-from shardfold.errors import InvalidInputError, LayoutMismatchError, build_argument_error
+from shardfold.errors import InvalidInputError, LayoutMismatchError, ShardfoldError, build_argument_error
 from shardfold.views import ModelDescription, TensorSpec
 
 if TYPE_CHECKING:
@@ -67,9 +68,41 @@ def is_instance(value: object, module_name: str, class_name: str) -> bool:
     return isinstance(value, getattr(sys.modules.get(module_name), class_name, ()))
 
 
+@contextmanager
+def convert_model_errors(action: str, remedy: str) -> Iterator[None]:
+    """A tensor library or the site's own model code can raise an exception of any class."""
+    try:
+        yield
+    except ShardfoldError:
+        raise
+    except Exception as error:
+        is_memory_error = isinstance(error, MemoryError) or any(
+            text in str(error) for text in ("out of memory", "allocate memory")
+        )
+        remedy = "free memory, or shard the model over more ranks" if is_memory_error else remedy
+        raise build_argument_error(f"cannot {action} ({type(error).__name__}: {error}); {remedy}") from error
+
+
+def convert_read_errors(name: object) -> AbstractContextManager[None]:
+    return convert_model_errors(
+        f"read tensor {name!r}",
+        "replace it with a dense tensor that has values; a lazy module needs a forward pass",
+    )
+
+
+def convert_write_errors(name: str) -> AbstractContextManager[None]:
+    return convert_model_errors(
+        f"write tensor {name!r}",
+        "replace it with a writable copy",
+    )
+
+
 def convert_dtype(name: str, dtype_name: str) -> str:
     if dtype_name not in SAFETENSORS_DTYPES:
-        raise build_argument_error(f"tensor {name!r} has the unsupported dtype {dtype_name}")
+        raise build_argument_error(
+            f"tensor {name!r} has the unsupported dtype {dtype_name}; convert it to a dtype of safetensors, "
+            "or leave it out of the tensors"
+        )
     return SAFETENSORS_DTYPES[dtype_name]
 
 
@@ -226,7 +259,10 @@ class HostTensors:
         self._owners: list[Tensor] = []
         self._torch_tensors: dict[str, torch.Tensor] = {}
         self._buffers: dict[str, torch.Tensor] = {}
-        self.views = {name: self._build_view(name, tensor) for name, tensor in name_tensors(tensors).items()}
+        self.views: dict[str, TensorView] = {}
+        for name, tensor in name_tensors(tensors).items():
+            with convert_read_errors(name):
+                self.views[name] = self._build_view(name, tensor)
         self.shared_groups = find_shared_groups(name_tensors(tensors)) if is_target else []
         if skip_frozen and self.shared_groups and describe_model:
             check_skipped_memory(name_tensors(tensors), describe_model())
@@ -250,14 +286,16 @@ class HostTensors:
                 "or a flat mapping of them such as model.state_dict()"
             )
         if self._is_target and has_overlapping_elements(view):
-            raise build_argument_error(f"target tensor {name!r} has elements that share memory")
+            raise build_argument_error(
+                f"target tensor {name!r} has elements that share memory; pass a contiguous copy"
+            )
         return view
 
     def _build_array_view(self, name: str, array: "NDArray[Any]") -> TensorView:
         if not array.dtype.isnative:
             raise build_argument_error(f"array {name!r} has dtype {array.dtype.str}; expected little-endian")
         if self._is_target and not array.flags.writeable:
-            raise build_argument_error(f"target array {name!r} is read-only")
+            raise build_argument_error(f"target array {name!r} is read-only; pass a copy")
         self._owners.append(array)
         dtype = convert_dtype(name, array.dtype.name)
         return TensorView(dtype, array.itemsize, array.ctypes.data, array.shape, array.strides)
@@ -293,11 +331,12 @@ class HostTensors:
                 if name != first_name and is_tied:
                     self.views[name] = self.views[first_name]
                     continue
-                buffer = (
-                    torch.empty(tensor.shape, dtype=tensor.dtype, device="cpu")
-                    if is_skipped
-                    else tensor.cpu()
-                )
+                with convert_read_errors(name):
+                    buffer = (
+                        torch.empty(tensor.shape, dtype=tensor.dtype, device="cpu")
+                        if is_skipped
+                        else tensor.cpu()
+                    )
                 self._buffers[name] = buffer
                 self.views[name] = self._build_torch_view(name, buffer)
 
@@ -372,7 +411,8 @@ class HostTensors:
     def _copy_to_devices(self, names: set[str]) -> None:
         """Copies only the buffers that the download wrote."""
         for name in self._buffers.keys() & self.native.list_modified_names() & names:
-            self._torch_tensors[name].copy_(self._buffers[name])
+            with convert_write_errors(name):
+                self._torch_tensors[name].copy_(self._buffers[name])
 
     def _check_shared_buffers(self) -> None:
         names = self._buffers.keys() & self.native.list_modified_names()
@@ -492,7 +532,8 @@ def allocate_array(spec: TensorSpec) -> "NDArray[Any]":
 
     dtype_name = get_library_dtype(spec)
     if dtype_name.startswith(("bfloat", "float8")):
-        import ml_dtypes  # noqa: F401 (registers these dtypes with NumPy)
+        with convert_model_errors(f"allocate the {dtype_name} array {spec['name']!r}", "install ml_dtypes"):
+            import ml_dtypes  # noqa: F401 (registers these dtypes with NumPy)
     return np.empty(spec["shape"], dtype_name)
 
 

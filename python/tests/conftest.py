@@ -1,9 +1,12 @@
 """Fixtures for the tests of the installed `shardfold` package."""
 
+import multiprocessing
+import tempfile
 from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
 
 import pytest
-from support import SITES, build_model
+from support import CONTEXT, SITES, build_model, run_rank
 
 import shardfold
 
@@ -26,3 +29,21 @@ def cluster(session_cluster: shardfold.LocalCluster) -> Iterator[shardfold.Local
 @pytest.fixture
 def operator(cluster: shardfold.LocalCluster) -> shardfold.Operator:
     return cluster.connect_operator()
+
+
+@pytest.fixture
+def start_ranks(tmp_path):
+    """Yields a function that calls `function` in new processes, and returns one future for each rank."""
+
+    def start_processes(rank_count, function, *arguments):
+        store_path = f"{tempfile.mkdtemp(dir=tmp_path)}/store"
+        executors = [ProcessPoolExecutor(1, CONTEXT) for _ in range(rank_count)]
+        return [
+            executor.submit(run_rank, store_path, rank, rank_count, function, *arguments)
+            for rank, executor in enumerate(executors)
+        ]
+
+    earlier_processes = set(multiprocessing.active_children())
+    yield start_processes
+    for process in set(multiprocessing.active_children()) - earlier_processes:
+        process.kill()

@@ -1,5 +1,7 @@
 """A small model with every kind of tensor, and the specified arithmetic in PyTorch."""
 
+import multiprocessing
+import os
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -7,6 +9,7 @@ from pathlib import Path
 
 import torch
 import torch._lazy.ts_backend
+import torch.distributed as distributed
 
 import shardfold
 
@@ -16,6 +19,9 @@ WEIGHTS = {1: 3, 2: 1000, 2**63 + 5: 17}
 SITES = list(WEIGHTS)
 # Adds the mean delta to the base.
 SUM_OF_DELTAS = shardfold.Optimizer("sgd", updates="deltas", learning_rate=1, momentum=0)
+
+CONTEXT = multiprocessing.get_context("forkserver")
+CONTEXT.set_forkserver_preload(["torch.distributed.checkpoint", "torch.distributed.fsdp", "torch._dynamo"])
 
 torch._lazy.ts_backend.init()
 DEVICES = ["lazy", *(["cuda"] if torch.cuda.device_count() else [])]
@@ -78,3 +84,14 @@ def run_round(cluster: shardfold.LocalCluster, updates: Mapping[int, object]) ->
         ]
     assert [future.result()["is_committed"] for future in futures] == [True] * len(updates)
     return round
+
+
+def run_rank(store_path, rank, rank_count, function, *arguments):
+    os.environ.update(MASTER_ADDR="127.0.0.1", GLOO_SOCKET_IFNAME="lo")
+    torch.set_num_threads(1)
+    distributed.init_process_group("gloo", f"file://{store_path}", rank=rank, world_size=rank_count)
+    return function(*arguments)
+
+
+def wait_for_results(futures):
+    return [future.result(TIMEOUT_SECONDS) for future in futures]

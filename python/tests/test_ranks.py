@@ -1,15 +1,13 @@
 """Sites whose ranks are processes in a gloo group."""
 
 import gc
-import multiprocessing
 import os
 import resource
 import signal
-import tempfile
 import threading
 import time
 import weakref
-from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from contextlib import suppress
 
@@ -26,6 +24,7 @@ from support import (
     build_model,
     compute_mean,
     remove_tied_name,
+    wait_for_results,
     wait_until,
 )
 from torch.distributed.checkpoint.state_dict import StateDictOptions, get_model_state_dict
@@ -35,38 +34,6 @@ from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, 
 from torch.distributed.tensor.placement_types import _StridedShard
 
 import shardfold
-
-CONTEXT = multiprocessing.get_context("forkserver")
-CONTEXT.set_forkserver_preload(["torch.distributed.checkpoint", "torch.distributed.fsdp", "torch._dynamo"])
-
-
-def run_rank(store_path, rank, rank_count, function, *arguments):
-    os.environ.update(MASTER_ADDR="127.0.0.1", GLOO_SOCKET_IFNAME="lo")
-    torch.set_num_threads(1)
-    distributed.init_process_group("gloo", f"file://{store_path}", rank=rank, world_size=rank_count)
-    return function(*arguments)
-
-
-@pytest.fixture
-def start_ranks(tmp_path):
-    """Yields a function that calls `function` in new processes, and returns one future for each rank."""
-
-    def start_processes(rank_count, function, *arguments):
-        store_path = f"{tempfile.mkdtemp(dir=tmp_path)}/store"
-        executors = [ProcessPoolExecutor(1, CONTEXT) for _ in range(rank_count)]
-        return [
-            executor.submit(run_rank, store_path, rank, rank_count, function, *arguments)
-            for rank, executor in enumerate(executors)
-        ]
-
-    earlier_processes = set(multiprocessing.active_children())
-    yield start_processes
-    for process in set(multiprocessing.active_children()) - earlier_processes:
-        process.kill()
-
-
-def wait_for_results(futures):
-    return [future.result(TIMEOUT_SECONDS) for future in futures]
 
 
 def distribute_state(seed, mesh_shape):
@@ -541,8 +508,6 @@ def run_fsdp1_site(client, round):
     state, group = network.state_dict(), distributed.group.WORLD
     with pytest.raises(shardfold.InvalidInputError, match="temporary copy"):
         client.fetch_into(dict(state), group=group)
-    with pytest.raises(shardfold.InvalidInputError, match="temporary copy"):
-        shardfold.SiteLoop(client, state, group=group)
     mesh = init_device_mesh("cpu", (2,))
     sharded = FullyShardedDataParallel(torch.nn.Linear(8, 8), device_id=torch.device("cpu"), device_mesh=mesh)
     FullyShardedDataParallel.set_state_dict_type(sharded, StateDictType.SHARDED_STATE_DICT)

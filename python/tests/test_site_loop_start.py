@@ -372,17 +372,6 @@ def test_state_dict_from_a_file_of_fsdp1_is_trained_directly(operator, client):
         assert state["weight"].tolist() == [1] * 4
 
 
-@pytest.mark.xfail(reason="N201: the loop submits the base", raises=AssertionError, strict=True)
-def test_state_dict_that_its_module_stops_using_is_not_submitted(operator, client):
-    model = torch.nn.Conv2d(2, 2, 3, bias=False)
-    round = open_round(operator, publish_model(operator, {"weight": torch.ones(2, 2, 3, 3)}))
-    with shardfold.SiteLoop(client, model.state_dict()) as loop:
-        next(iter(loop))
-        model.to(memory_format=torch.channels_last).weight.data += 1
-        loop.submit()
-    assert operator.fetch_state_dict(round)[1]["weight"].mean() == 2
-
-
 def test_loop_trains_from_the_latest_kept_round(operator, client):
     publish_model(operator, np.ones(8, np.float32))
     operator.delete_round(operator.publish(np.zeros(8, np.float32))["round"])

@@ -7,7 +7,7 @@ from concurrent.futures import Future
 from contextlib import ExitStack, suppress
 from itertools import chain
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias, Union, cast
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias, Union
 
 from shardfold._arguments import Rate, convert_weight
 from shardfold._progress import ProgressOption
@@ -16,7 +16,7 @@ from shardfold._sharding import Shards, find_group, select_shards
 from shardfold._site_loop.copies import check_tied_copies
 from shardfold._site_loop.downloader import Base, Downloader
 from shardfold._site_loop.frozen import FrozenTensors
-from shardfold._site_loop.model import LocalModel, list_model_tensors, omit_statistics
+from shardfold._site_loop.model import LocalModel, omit_statistics
 from shardfold._site_loop.rounds import (
     check_result_kind,
     find_newest_round,
@@ -28,6 +28,14 @@ from shardfold._site_loop.rounds import (
     is_live,
     list_bases,
 )
+from shardfold._site_loop.sources import (
+    check_supported_model,
+    describe_adapter_remedy,
+    list_model_tensors,
+    list_sources,
+    load_state_dict,
+)
+from shardfold._site_loop.training import TrainingCheck
 from shardfold._site_loop.updates import FROZEN_DIGEST_NAME, PendingUpdate, UpdateHeader, UpdateStore
 from shardfold._site_loop.uploader import Uploader
 from shardfold._site_loop.worker import (
@@ -37,9 +45,9 @@ from shardfold._site_loop.worker import (
     Worker,
     logger,
 )
-from shardfold._state_dicts import check_fsdp1_copies, has_process_group, reshard_fsdp2_modules
+from shardfold._state_dicts import reshard_fsdp2_modules
 from shardfold._tensors import FilePath, Tensors, is_instance
-from shardfold._ties import check_ties
+from shardfold._ties import check_ties, index_specs
 from shardfold.client import Client
 from shardfold.errors import (
     AbortedError,
@@ -107,9 +115,8 @@ class SiteLoop:
         self._transfer_options = {"max_rate": max_rate, "progress": progress}
         if group is None and is_instance(model, "torch.distributed.fsdp", "FullyShardedDataParallel"):
             raise build_argument_error("a FullyShardedDataParallel model needs group= with the site's ranks")
-        # The marks of FSDP1 survive in a file, which a process without ranks can load and train directly.
-        if isinstance(model, Mapping) and has_process_group():
-            check_fsdp1_copies(model)
+        check_supported_model(model)
+        self._source_index = 0
         self._group = find_group(list_model_tensors(model)) if group is None else group
         self._cleanup: ExitStack | None = None
 
@@ -125,6 +132,7 @@ class SiteLoop:
         self._unsubmitted_round: int | None = None
         self._may_hold_statistics = False
         self._frozen = FrozenTensors()
+        self._training_check = TrainingCheck()
         self._resized_origin: int | None = None
         loop_id = self._loop_id = self._agree_on_loop_id()
         self._worker = Worker(self._client, self._group, f"{loop_id}/loop")
@@ -132,6 +140,7 @@ class SiteLoop:
         self._waiter = Worker(self._client, None, "wait")
         options, on_change = self._transfer_options, self._waiter.cancellation.set
         with ExitStack() as cleanup:
+            cleanup.callback(self._training_check.end_iteration)
             worker = Worker(self._client, self._group, f"{loop_id}/upload")
             self._store = self._open_store(cleanup)
             self._uploader = Uploader(worker, self._store, self._last_round, options, on_change)
@@ -195,9 +204,13 @@ class SiteLoop:
             )
             raise build_argument_error(message)
         base, (kind, parents) = self._base, self._iteration
-        model = self._match_model(base)
+        model = self._worker.run_locally("the check of the training", lambda: self._check_training(base))
         check_tied_copies(self._worker, model)
-        tensors = model.build_update(base.tensors, self._list_deltas(parents), kind == "deltas")
+        tensors = self._worker.run_locally(
+            "the copy of the update",
+            lambda: model.build_update(base.tensors, self._list_deltas(parents), kind == "deltas"),
+        )
+        self._training_check.end_iteration()
         self._serial, self._iteration, self._unsubmitted_round = self._serial + 1, None, None
         origin = base.description["origin"]
         header = UpdateHeader(self._serial, self._site, weight, kind, base.round, base.opened_at_ms, origin)
@@ -211,6 +224,14 @@ class SiteLoop:
         update = PendingUpdate(header, tensors)
         reference = base.tensors if kind == "weights" and self._group is None else None
         self._uploads.append((update, self._uploader.start_upload(update, reference)))
+
+    def _check_training(self, base: Base) -> LocalModel:
+        """Returns the model's tensors, unless the iteration has evidently not trained them from `base`."""
+        model = self._match_model(base)
+        tensors = model.select_tensors(base.tensors)
+        self._training_check.check_master_weights(tensors)
+        self._training_check.check_captured_tensors(tensors)
+        return model
 
     def _agree_on_loop_id(self) -> str:
         """Returns a random ID, which separates this loop's exchanges and saved updates from any other's."""
@@ -228,7 +249,7 @@ class SiteLoop:
 
         def compare_listings() -> bool:
             name = self._match_model(base).find_temporary_name(self._match_model(base), stored_names)
-            if name is not None and not hasattr(self.model, "load_state_dict"):
+            if name is not None and not hasattr(self._get_source(), "load_state_dict"):
                 raise build_argument_error(
                     f"model returns a new copy of {name!r} each time, so the loop cannot load it; return the "
                     "tensors themselves, or pass an object with state_dict and load_state_dict"
@@ -240,8 +261,32 @@ class SiteLoop:
             raise build_argument_error("a rank has an empty state dict to load; set rank0_only=False")
         return has_copies
 
+    def _get_source(self) -> Any:
+        check_supported_model(self.model)
+        sources = list_sources(self.model)
+        return sources[min(self._source_index, len(sources) - 1)]
+
+    def _switch_source(self, description: ModelDescription) -> bool:
+        """Selects the source whose names differ least from `description`. Returns whether that is another."""
+
+        def list_names() -> list[list[str]]:
+            sources = list_sources(self.model)
+            return [list(list_model_tensors(source)) for source in sources] if len(sources) > 1 else [[]]
+
+        names_by_rank = self._worker.run_on_all_ranks("the selection of tensor names", list_names)
+        stored_names, tied = index_specs(description).keys(), {**description["tied"], **self._tied}
+        difference_counts = [
+            len(stored_names ^ {tied.get(name, name) for name in chain(*names)})
+            for names in zip(*names_by_rank, strict=False)
+        ]
+        previous_index, self._source_index = (
+            self._source_index,
+            difference_counts.index(min(difference_counts)),
+        )
+        return self._source_index != previous_index
+
     def _select_shards(self) -> Shards:
-        return select_shards(list_model_tensors(self.model))
+        return select_shards(list_model_tensors(self._get_source()))
 
     def _match_model(self, base: Base) -> LocalModel:
         return LocalModel(self._select_shards(), base.local_description, self._tied)
@@ -391,6 +436,8 @@ class SiteLoop:
         """Raises `error` if the model was already resized for `description`."""
         if self._resize is None or description["origin"] == self._resized_origin:
             error.add_note("SiteLoop follows a new layout if its resize= function adapts the model to it.")
+            if remedy := describe_adapter_remedy(self.model):
+                error.add_note(remedy)
             if self._skip_frozen and self._store and self._downloader.has_model_changed:
                 error.add_note(
                     "skip_frozen covers only the first frozen tensors. If the site has the current ones, "
@@ -411,8 +458,9 @@ class SiteLoop:
         try:
             base = self._downloader.future.result()
         except LayoutMismatchError as error:
-            self._check_ties(self._downloader.description)
-            self._resize_model(error, self._downloader.description)
+            if not self._switch_source(self._downloader.description):
+                self._check_ties(self._downloader.description)
+                self._resize_model(error, self._downloader.description)
             return self._reload_model(self._requested_round)
         except RefusedError as error:
             if error.code != "expired":
@@ -446,13 +494,14 @@ class SiteLoop:
 
     def _load_values(self, base: Base, values: Mapping[str, Any], deltas: list[Shards]) -> LocalModel:
         """Returns the model's tensors after the load."""
-        tensors = list_model_tensors(self.model)
+        tensors = list_model_tensors(self._get_source())
         reshard_fsdp2_modules(tensors)
         model = LocalModel(select_shards(tensors), base.local_description, self._tied)
+        self._training_check.record_previous_values(model.select_tensors(base.tensors))
         model.load_values(values, deltas)
         if not self._has_temporary_tensors:
             return model
-        cast(Any, self.model).load_state_dict(tensors)
+        load_state_dict(self._get_source(), tensors)
         del tensors, model
         return self._match_model(base)
 
@@ -486,6 +535,8 @@ class SiteLoop:
                     f"load_state_dict did not keep the values of {names[:8]}; the model ties or rounds them"
                 )
                 raise LayoutMismatchError(message, "layout_mismatch")
+            is_captured = not hasattr(self.model, "state_dict")
+            self._training_check.start_iteration(model.select_tensors(base.tensors), is_captured)
             return self._frozen.detect_changes(model)
 
         try:

@@ -13,12 +13,13 @@ from shardfold._tensors import (
     check_torch_tensor,
     compute_checksum,
     convert_dtype,
+    convert_read_errors,
+    convert_write_errors,
     find_shared_groups,
     get_library_dtype,
     identify_memory,
     is_instance,
     is_on_device,
-    name_tensors,
 )
 from shardfold._ties import index_specs
 from shardfold.errors import LayoutMismatchError, build_argument_error
@@ -35,18 +36,22 @@ def is_torch_tensor(tensor: Any) -> bool:
     return is_instance(tensor, "torch", "Tensor")
 
 
-def list_model_tensors(model: Any) -> Mapping[str, Any]:
-    """`model` is a module, a function that returns tensors, or the tensors."""
-    source = getattr(model, "state_dict", model)
-    return name_tensors(source() if callable(source) else source)
-
-
 def describe_tensor(name: str, tensor: Any) -> TensorSpec:
     if not is_torch_tensor(tensor) and not is_instance(tensor, "numpy", "ndarray"):
-        message = f"{name!r} has type {type(tensor).__name__}; expected a NumPy array or a PyTorch tensor"
-        raise build_argument_error(message)
+        raise build_argument_error(
+            f"{name!r} has type {type(tensor).__name__}; expected a NumPy array or a PyTorch tensor; as the "
+            "model, pass a function that returns a flat mapping of only those"
+        )
     dtype = convert_dtype(name, str(tensor.dtype).removeprefix("torch."))
     return {"name": name, "dtype": dtype, "shape": list(tensor.shape), "is_averaged": dtype in FLOAT_DTYPES}
+
+
+def build_change_error(name: str, change: str) -> LayoutMismatchError:
+    message = (
+        f"the model's tensor {name!r} {change} since the download; restore it before submit and the next "
+        "iteration, or fuse, prune or resize a copy.deepcopy() of the model instead"
+    )
+    return LayoutMismatchError(message, "layout_mismatch")
 
 
 def allocate_buffer(spec: TensorSpec, is_torch: bool) -> Any:
@@ -105,17 +110,22 @@ class LocalModel:
 
     def __init__(self, shards: Shards, description: ModelDescription, tied: Mapping[str, str]) -> None:
         self._shards = shards
-        self._local_specs = {name: describe_tensor(name, tensor) for name, tensor in shards.items()}
+        self._local_specs: dict[str, TensorSpec] = {}
+        self._memories: dict[str, object] = {}
+        for name, tensor in shards.items():
+            with convert_read_errors(name):
+                self._local_specs[name] = describe_tensor(name, tensor)
+                self._memories[name] = identify_memory(tensor)
         self._specs = index_specs(description)
         self.frozen_names = {spec["name"] for spec in description["frozen"]}
         # For each stored name, the names of the local tensors that have its values.
         self._local_names: dict[str, list[str]] = {}
-        name_by_memory = {identify_memory(shards[name]): name for name in shards if name in self._specs}
+        name_by_memory = {self._memories[name]: name for name in shards if name in self._specs}
         tied = {**description["tied"], **tied}
         for name in sorted(shards, key=lambda name: name not in self._specs):
             stored_name = name
             if name not in self._specs:
-                stored_name = tied.get(name) or name_by_memory.get(identify_memory(shards[name]), name)
+                stored_name = tied.get(name) or name_by_memory.get(self._memories[name], name)
             self._local_names.setdefault(stored_name, []).append(name)
         self.parts = {
             stored_name: shards.parts[name]
@@ -141,7 +151,8 @@ class LocalModel:
                 )
                 if is_wider or is_rounded or spec["dtype"] == model_dtype:
                     spec["dtype"] = dtypes.get(stored_name, spec["dtype"])
-                buffers[stored_name] = allocate_buffer(spec, is_torch_tensor(self._shards[name]))
+                with convert_read_errors(name):
+                    buffers[stored_name] = allocate_buffer(spec, is_torch_tensor(self._shards[name]))
         return Shards(buffers, self.parts)
 
     def has_frozen_tensors(self) -> bool:
@@ -159,31 +170,42 @@ class LocalModel:
 
     def find_temporary_name(self, other: "LocalModel", stored_names: Iterable[str]) -> str | None:
         """Returns a name that has different memory in `other`, a second listing of the same model."""
-        for name in chain.from_iterable(self._local_names[stored_name] for stored_name in stored_names):
-            tensor = self._shards[name]
-            if 0 not in tensor.shape and identify_memory(tensor) != identify_memory(other._shards[name]):
+        for name in chain.from_iterable(map(self._get_local_names, stored_names)):
+            if 0 not in self._shards[name].shape and self._memories[name] != other._memories.get(name):
                 return name
         return None
 
-    def load_values(self, base: Mapping[str, Any], deltas: Sequence[Shards] = ()) -> None:
-        """Sets the tensors that `base` has to `base` plus `deltas`."""
-        for stored_name in base:
-            names = self._local_names[stored_name]
-            tensors = [self._shards[name] for name in names]
-            for name, tensor in zip(names, tensors, strict=True):
+    def select_tensors(self, base: Mapping[str, Any]) -> dict[str, Any]:
+        """Returns the local tensors of the buffers in `base`. Fails unless they still fit those."""
+        tensors = {}
+        for stored_name, buffer in base.items():
+            for name in self._get_local_names(stored_name):
+                tensor = tensors[name] = self._shards[name]
+                if tensor.shape != buffer.shape:
+                    change = f"has changed its shape from {list(buffer.shape)} to {list(tensor.shape)}"
+                    raise build_change_error(name, change)
                 if is_torch_tensor(tensor):
                     check_torch_tensor(name, tensor.detach())
+        return tensors
+
+    def load_values(self, base: Mapping[str, Any], deltas: Sequence[Shards] = ()) -> None:
+        """Sets the tensors that `base` has to `base` plus `deltas`."""
+        tensors = self.select_tensors(base)
+        for stored_name in base:
+            names = self._local_names[stored_name]
             terms = self._list_terms(stored_name, base, deltas)
             values = terms[0]
             if len(terms) > 1:
-                values = tensors[0]
-                if is_on_device(values):
-                    values = allocate_torch_tensor(self._local_specs[names[0]])
-                for block in iterate_blocks(values.shape):
-                    copy_values(values[block], sum_blocks(terms, block))
-            for tensor in {identify_memory(tensor): tensor for tensor in reversed(tensors)}.values():
-                if tensor is not values:
-                    copy_values(tensor, values)
+                with convert_write_errors(names[0]):
+                    values = tensors[names[0]]
+                    if is_on_device(values):
+                        values = allocate_torch_tensor(self._local_specs[names[0]])
+                    for block in iterate_blocks(values.shape):
+                        copy_values(values[block], sum_blocks(terms, block))
+            for name in {self._memories[name]: name for name in reversed(names)}.values():
+                if tensors[name] is not values:
+                    with convert_write_errors(name):
+                        copy_values(tensors[name], values)
 
     def check_shared_memory(self, base: Mapping[str, Any], deltas: Sequence[Shards]) -> None:
         """Fails if `load_values` has overwritten one stored tensor with another."""
@@ -210,8 +232,8 @@ class LocalModel:
             stored_name
             for stored_name, checksum in checksums.items()
             if any(
-                compute_checksum(self._convert_blocks(stored_name, [self._shards[name]])) != checksum
-                for name in self._local_names[stored_name]
+                self._compute_checksum(stored_name, name) != checksum
+                for name in self._get_local_names(stored_name)
             )
         ]
 
@@ -221,7 +243,7 @@ class LocalModel:
             stored_name
             for stored_name, names in self._local_names.items()
             if names != [stored_name] and stored_name not in self.frozen_names
-            if names[0] != stored_name or len({identify_memory(self._shards[name]) for name in names}) > 1
+            if names[0] != stored_name or len({self._memories[name] for name in names}) > 1
         ]
 
     def summarize_shards(self, stored_names: Iterable[str]) -> list[tuple[str, str, str, int]]:
@@ -231,7 +253,7 @@ class LocalModel:
                 stored_name,
                 name,
                 str(self._shards.parts.get(name)),
-                compute_checksum(self._convert_blocks(stored_name, [self._shards[name]])),
+                self._compute_checksum(stored_name, name),
             )
             for stored_name in stored_names
             for name in self._local_names.get(stored_name, ())
@@ -241,23 +263,25 @@ class LocalModel:
         """Returns a copy of the tensors, or their change since `load_values(base, deltas)`."""
         update = {}
         for stored_name in base:
-            name = self._local_names[stored_name][0]
-            tensor, spec = self._shards[name], self._get_spec(stored_name)
-            if is_delta and spec["is_averaged"]:
-                terms, dtype_name = (
-                    self._list_terms(stored_name, base, deltas),
-                    get_library_dtype(self._local_specs[name]),
-                )
-                tensor = tensor.cpu() if is_on_device(tensor) else tensor
-                delta = update[stored_name] = allocate_buffer(
-                    {**spec, "shape": list(tensor.shape)}, is_torch_tensor(tensor)
-                )
-                for block in iterate_blocks(tensor.shape):
-                    start = convert_tensor(sum_blocks(terms, block), dtype_name)
-                    copy_values(delta[block], convert_tensor(tensor[block]) - convert_tensor(start))
-            else:
-                update[stored_name] = convert_tensor(tensor, get_library_dtype(spec), copy=True)
+            with convert_read_errors(self._local_names[stored_name][0]):
+                update[stored_name] = self._build_buffer(stored_name, base, deltas, is_delta)
         return Shards(update, self.parts)
+
+    def _build_buffer(self, stored_name: str, base: Shards, deltas: Sequence[Shards], is_delta: bool) -> Any:
+        name = self._local_names[stored_name][0]
+        tensor, spec = self._shards[name], self._get_spec(stored_name)
+        if not (is_delta and spec["is_averaged"]):
+            return convert_tensor(tensor, get_library_dtype(spec), copy=True)
+        terms, dtype_name = (
+            self._list_terms(stored_name, base, deltas),
+            get_library_dtype(self._local_specs[name]),
+        )
+        tensor = tensor.cpu() if is_on_device(tensor) else tensor
+        delta = allocate_buffer({**spec, "shape": list(tensor.shape)}, is_torch_tensor(tensor))
+        for block in iterate_blocks(tensor.shape):
+            start = convert_tensor(sum_blocks(terms, block), dtype_name)
+            copy_values(delta[block], convert_tensor(tensor[block]) - convert_tensor(start))
+        return delta
 
     def _list_terms(self, stored_name: str, base: Mapping[str, Any], deltas: Sequence[Shards]) -> list[Any]:
         is_averaged = self._get_spec(stored_name)["is_averaged"]
@@ -273,6 +297,15 @@ class LocalModel:
 
     def _convert_blocks(self, stored_name: str, terms: Sequence[Any]) -> Iterator[Any]:
         return convert_blocks(terms, get_library_dtype(self._local_specs[self._local_names[stored_name][0]]))
+
+    def _compute_checksum(self, stored_name: str, name: str) -> int:
+        with convert_read_errors(name):
+            return compute_checksum(self._convert_blocks(stored_name, [self._shards[name]]))
+
+    def _get_local_names(self, stored_name: str) -> list[str]:
+        if stored_name not in self._local_names:
+            raise build_change_error(stored_name, "was removed")
+        return self._local_names[stored_name]
 
     def _get_spec(self, stored_name: str) -> TensorSpec:
         return self._specs.get(stored_name) or self._local_specs[self._local_names[stored_name][0]]

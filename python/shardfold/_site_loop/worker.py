@@ -67,6 +67,12 @@ class Worker:
             if all(results):
                 return [result for [result] in results]
 
+    def run_locally(self, step: str, function: Callable[[], Value]) -> Value:
+        """Like `run_on_all_ranks`, but returns only this rank's result, which need not be JSON."""
+        results: list[Value] = []
+        self.run_on_all_ranks(step, lambda: results.append(function()))
+        return results[-1]
+
     def run_on_first_rank(self, step: str, function: Callable[[], Value]) -> Value:
         """Returns the result of rank 0 on every rank."""
         return cast(Value, self.run_on_all_ranks(step, lambda: function() if self.rank == 0 else None)[0])

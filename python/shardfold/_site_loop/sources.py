@@ -1,0 +1,89 @@
+"""Lists the tensors of `model`, which can wrap the module or the adapter that the cluster stores."""
+
+from collections.abc import Mapping
+from typing import Any
+
+from shardfold._sharding import is_distributed
+from shardfold._tensors import convert_model_errors, is_instance, name_tensors
+from shardfold.errors import build_argument_error
+
+# The module and class of each wrapper that prefixes the tensor names, and its attribute for the inner module.
+WRAPPERS = (
+    ("torch.nn.parallel", "DistributedDataParallel", "module"),
+    ("torch.nn.parallel", "DataParallel", "module"),
+    ("torch._dynamo", "OptimizedModule", "_orig_mod"),
+    ("deepspeed", "DeepSpeedEngine", "module"),
+)
+
+
+class PeftAdapter:
+    """The only adapter of a `PeftModel`, with the tensor names of `save_pretrained`."""
+
+    def __init__(self, model: Any, has_embeddings: bool) -> None:
+        self._model = model
+        self._has_embeddings = has_embeddings
+        [self._adapter_name] = model.peft_config
+
+    def state_dict(self) -> dict[str, Any]:
+        import peft
+
+        # PEFT would replace each DTensor with an all-gathered copy.
+        state = self._model.state_dict()
+        shards = {name: item.to_local() if is_distributed(item) else item for name, item in state.items()}
+        tensor_by_id = {id(shards[name]): state[name] for name in state}
+        adapter = peft.get_peft_model_state_dict(
+            self._model, shards, self._adapter_name, save_embedding_layers=self._has_embeddings
+        )
+        return {name: tensor_by_id.get(id(shard), shard) for name, shard in adapter.items()}
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        import peft
+
+        peft.set_peft_model_state_dict(self._model, dict(state), self._adapter_name)
+
+
+def list_sources(model: Any) -> list[Any]:
+    """Returns the objects of which the cluster can store the tensors, from the innermost to `model`."""
+    for module_name, class_name, attribute in WRAPPERS:
+        if is_instance(model, module_name, class_name):
+            return [*list_sources(getattr(model, attribute)), model]
+    if is_instance(model, "peft", "PeftModel") and len(model.peft_config) == 1:
+        return [PeftAdapter(model, False), PeftAdapter(model, True), model]
+    return [model]
+
+
+def check_supported_model(model: Any) -> None:
+    for name, parameter in model.named_parameters() if is_instance(model, "torch.nn", "Module") else ():
+        if hasattr(parameter, "ds_id"):
+            raise build_argument_error(
+                f"DeepSpeed ZeRO stage 3 has partitioned the tensor {name!r}, which SiteLoop cannot load; "
+                "use ZeRO stage 2 or FSDP2"
+            )
+
+
+def describe_adapter_remedy(model: Any) -> str | None:
+    """A site's second adapter can be private, so the loop does not choose one."""
+    model = list_sources(model)[0]
+    if not is_instance(model, "peft", "PeftModel"):
+        return None
+    return (
+        f"The model has the adapters {list(model.peft_config)}. To train one, pass "
+        "lambda: peft.get_peft_model_state_dict(model, adapter_name=NAME) as the model."
+    )
+
+
+def list_model_tensors(source: Any) -> Mapping[str, Any]:
+    """`source` is a module, a function that returns tensors, or the tensors."""
+    source = getattr(source, "state_dict", source)
+    with convert_model_errors(
+        "list the model's tensors",
+        "pass a module, its tensors, or a function without arguments that returns them",
+    ):
+        return name_tensors(source() if callable(source) else source)
+
+
+def load_state_dict(source: Any, tensors: Mapping[str, Any]) -> None:
+    with convert_model_errors(
+        "load the model with load_state_dict", "make it accept the result of the model's own state_dict()"
+    ):
+        source.load_state_dict(tensors)
