@@ -124,12 +124,14 @@ def test_merge_keeps_the_settings_that_either_log_changed(start_cluster, workloa
         cluster.run_command(
             "settings", "set", keep_rounds=50, max_norm=1000, site_timeout="41s"
         ).expect_success()
-        cluster.run_command("settings", "set", require_content_proof="true").expect_success()
+        cluster.run_command(
+            "settings", "set", require_content_proof="true", max_norm_ratio=7
+        ).expect_success()
         cluster.run_command("site", "set", 1, max_weight=10).expect_success()
     cluster.run_command("settings", "set", keep_rounds=3, site_timeout="42s").expect_success()
     cluster.run_command("site", "set", 2, max_weight=20).expect_success()
     changes = {"keep_rounds": 50, "max_norm": 1000, "max_weights": [10, 20, None, None]}
-    expected = get_settings(cluster) | changes | {"is_content_proof_required": True}
+    expected = get_settings(cluster) | changes | {"is_content_proof_required": True, "max_norm_ratio": 7}
     period.recover_with_current_nodes()
     assert get_settings(cluster) == expected
 

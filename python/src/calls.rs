@@ -12,6 +12,7 @@ use shardfold_core::ids::{NodeName, RoundId, SiteId, Version};
 use shardfold_core::layout::{LaneType, Layout};
 use shardfold_core::model::Model;
 use shardfold_core::protocol::control::{RoundChange, RoundOptions, Schedule};
+use shardfold_core::settings::SettingValue;
 use shardfold_core::statistics::Statistic;
 use shardfold_core::step::OptimizerOptions;
 
@@ -34,6 +35,7 @@ pub enum Call {
     ExplainRound { round: RoundId },
     SetSchedule { every: String, options: RoundArguments, is_base_latest: bool },
     ClearSchedule {},
+    ChangeSettings { values: Vec<SettingValue> },
     SetUpdateLimit { statistic: Statistic, limit: Option<f32> },
     GetStatus {},
     ListSites {},
@@ -95,6 +97,7 @@ pub async fn run_call(client: Client, call: Call) -> Result<Value> {
             json!(client.set_schedule(Some(schedule)).await?)
         }
         Call::ClearSchedule {} => json!(client.set_schedule(None).await?),
+        Call::ChangeSettings { values } => json!(client.change_settings(values).await?),
         Call::SetUpdateLimit { statistic, limit } => json!(client.set_update_limit(statistic, limit).await?),
         Call::GetStatus {} => json!(client.get_status().await?),
         Call::ListSites {} => json!(client.list_sites().await?),

@@ -9,7 +9,7 @@ use shardfold_core::protocol::metadata::{BackupCursor, BackupRecord, RecoveryOpt
 use shardfold_core::protocol::view::{
     ClusterStatus, Explanation, NodeStatus, RoundState, RoundSummary, RoundView, SiteInfo,
 };
-use shardfold_core::settings::{ClusterSettings, NodeSpec};
+use shardfold_core::settings::{ClusterSettings, NodeSpec, SettingValue};
 use shardfold_core::statistics::Statistic;
 use shardfold_core::step::Constant;
 
@@ -93,6 +93,11 @@ impl Client {
 
     pub async fn set_schedule(&self, schedule: Option<Schedule>) -> Result<()> {
         self.call_for_done(Request::SetSchedule(schedule)).await
+    }
+
+    /// Sets all of `values` or none. It fails with `UpgradeRequired` until every node has release 0.7.0.
+    pub async fn change_settings(&self, values: Vec<SettingValue>) -> Result<()> {
+        self.call_for_done(Request::ChangeSettings(values)).await
     }
 
     /// `None` leaves a setting unchanged.

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::cluster::settings::{ClusterSettings, SettingValue};
 use crate::geometry::VectorSpec;
 use crate::identity::Identity;
 use crate::ids::{NodeName, SiteId};
 use crate::layout::Layout;
-use crate::step::Constant;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -42,22 +42,6 @@ impl NodeSpec {
     pub fn get_address(&self, is_private: bool) -> &String {
         if is_private { &self.private_address } else { &self.public_address }
     }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClusterSettings {
-    pub site_timeout_ms: u64,
-    /// How many committed rounds to keep. `None` keeps all.
-    pub keep_rounds: Option<u32>,
-    /// An offer with a larger norm is refused.
-    #[serde(default)]
-    pub max_norm: Option<Constant>,
-    /// An offer with a larger absolute value is refused.
-    #[serde(default)]
-    pub max_magnitude: Option<Constant>,
-    /// An offer without a content proof is refused, and no pass is rebased.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_content_proof_required: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use crate::model::{Model, ModelName};
 use crate::protocol::access::{AccessChange, CertificateRecord};
 use crate::protocol::archive::{ArchiveChange, ArchiveDestination};
 use crate::protocol::control::{NewSite, RoundChange, RoundOptions, Schedule};
-use crate::settings::{Genesis, NodeSpec};
+use crate::settings::{Genesis, NodeSpec, SettingValue};
 use crate::statistics::Statistic;
 use crate::step::{Constant, GradientBase, ImportedSum};
 
@@ -24,6 +24,7 @@ pub enum Command {
     Genesis(Genesis),
 
     // Proposed for a request.
+    ChangeSettings(Vec<SettingValue>),
     SetSettings {
         site_timeout_ms: Option<u64>,
         #[serde(with = "crate::settings::retention_change")]

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{ClusterState, Command};
 use crate::error::{Error, ErrorCode, Result};
 use crate::protocol::control::RoundChange;
+use crate::settings::SettingValue;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -53,6 +54,9 @@ impl Command {
             Self::ChangeRound { change: RoundChange::MarkStateMissing, .. } => FeatureVersion::V4,
             Self::ConfirmRemoval { .. } => FeatureVersion::V5,
             Self::SetContentProof { .. } | Self::RepairModels(_) => FeatureVersion::V6,
+            Self::ChangeSettings(values) => {
+                values.iter().map(SettingValue::get_feature_version).fold(FeatureVersion::V7, Ord::max)
+            }
             _ => FeatureVersion::default(),
         }
     }

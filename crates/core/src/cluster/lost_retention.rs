@@ -5,17 +5,19 @@
 
 use super::{ClusterState, Command, TimelineCommand};
 use crate::ids::TimelineId;
+use crate::settings::SettingValue;
 
 impl ClusterState {
     /// Collects the evidence in `command`, which is about to be applied.
     pub(super) fn track_lost_retention(&mut self, command: &Command) {
         // Every later release begins a timeline before it serves.
         let is_first_release = !self.is_upgraded() && self.timelines.current == TimelineId::default();
+        let get_kept_count = |value: &_| if let &SettingValue::KeepRounds(count) = value { Some(count) } else { None };
         match command {
-            Command::SetSettings { keep_rounds: Some(Some(0)), .. } => {}
-            Command::SetSettings { keep_rounds: Some(_), .. } | Command::ExpireRounds(_) => {
-                self.may_keep_all_rounds = false;
+            _ if let Some(count) = command.list_setting_values().iter().find_map(get_kept_count) => {
+                self.may_keep_all_rounds &= count == Some(0);
             }
+            Command::ExpireRounds(_) => self.may_keep_all_rounds = false,
             Command::SetSettings { .. } if is_first_release => self.may_keep_all_rounds = true,
             Command::Timeline(TimelineCommand::Recover(recovery))
                 if recovery.source.as_ref().is_some_and(|(_, configuration)| configuration.has_retention_change()) =>

@@ -11,6 +11,8 @@ use crate::ids::{RoundId, SiteId, TimelineId, Version};
 use crate::protocol::access::AccessChange;
 use crate::protocol::control::{Invitation, NewSite, RoundChange};
 use crate::protocol::metadata::{MetadataHead, PositionReport};
+use crate::settings::{ClusterSettings, SettingValue};
+use crate::step::Constant;
 
 pub(crate) fn copy_fixture(fixture: &Fixture) -> Fixture {
     let mut state = fixture.state.clone();
@@ -141,6 +143,35 @@ fn merge_keeps_the_later_changes_if_both_logs_served_before_feature_version_4() 
 #[should_panic(expected = "known bug N98")]
 fn merge_keeps_changes_if_both_logs_served_without_records() {
     assert_eq!(merge_unrecorded_changes(true).1, [Some(9), Some(7), None], "known bug N98");
+}
+
+#[test]
+fn merge_takes_each_setting_from_the_log_that_changed_it() {
+    let limit = Some(Constant(7.0));
+    let changed = ClusterSettings {
+        site_timeout_ms: 21_000,
+        keep_rounds: Some(9),
+        max_norm: limit,
+        max_magnitude: limit,
+        is_content_proof_required: true,
+        max_norm_ratio: None,
+    };
+    for value in changed.into_values() {
+        for is_lost in [false, true] {
+            let mut lost = Fixture::new(2, 2, 2);
+            lost.commit(Command::ChangeSettings(vec![SettingValue::KeepRounds(Some(3))]));
+            let mut expected = lost.state.settings.clone();
+            expected.set_value(value.clone());
+            let mut restored = copy_fixture(&lost);
+            commit_timeline(&mut restored, TimelineCommand::Begin(TimelineId(9)));
+            restored.commit(set_max_weight(1, 7));
+            lost.commit(set_max_weight(2, 7));
+            let changing = if is_lost { &mut lost } else { &mut restored };
+            changing.commit(Command::ChangeSettings(vec![value.clone()]));
+            merge_log(&mut restored, &lost);
+            assert_eq!(restored.state.settings, expected, "is_lost={is_lost}");
+        }
+    }
 }
 
 #[test]

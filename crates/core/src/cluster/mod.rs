@@ -28,6 +28,7 @@ mod request_results;
 mod retention;
 mod round;
 mod setting_changes;
+pub(crate) mod settings;
 mod sites;
 mod skipped_log;
 mod state_import;
@@ -262,9 +263,10 @@ impl ClusterState {
             Command::ChangeAccess { caller, change } => return self.change_access(&caller, change),
             Command::RecordCertificate(record) => _ = self.certificates.insert(record.identity.to_string(), record),
             Command::Genesis(genesis) => self.apply_genesis(genesis),
-            Command::SetSettings { site_timeout_ms, keep_rounds } => self.set_settings(site_timeout_ms, keep_rounds)?,
+            Command::ChangeSettings(_) | Command::SetSettings { .. } | Command::SetContentProof { .. } => {
+                self.change_settings(command.list_setting_values())?
+            }
             Command::SetUpdateLimit { statistic, limit } => self.set_update_limit(statistic, limit)?,
-            Command::SetContentProof { is_required } => self.settings.is_content_proof_required = is_required,
             Command::ChangeArchive { destination, change } => self.change_archive(destination, change)?,
             Command::SetSchedule(schedule) => self.set_schedule(schedule)?,
             Command::AddSites(sites) => self.add_sites(sites)?,
@@ -373,13 +375,5 @@ impl ClusterState {
         // The genesis is stored as a snapshot, so no other release applies it.
         (self.feature_version, self.actions.pages.is_complete) = (FeatureVersion::V7, true);
         self.model = Some(Model { layout: genesis.layout, vector: genesis.vector, origin: RoundId(0), frozen: None });
-    }
-
-    fn set_settings(&mut self, site_timeout_ms: Option<u64>, keep_rounds: Option<Option<u32>>) -> Result<()> {
-        check_argument(site_timeout_ms != Some(0), || "site_timeout must be above 0".into())?;
-        check_argument(keep_rounds != Some(Some(0)), || "keep_rounds must be at least 1".into())?;
-        self.settings.site_timeout_ms = site_timeout_ms.unwrap_or(self.settings.site_timeout_ms);
-        self.settings.keep_rounds = keep_rounds.unwrap_or(self.settings.keep_rounds);
-        Ok(())
     }
 }

@@ -20,7 +20,6 @@ use crate::ids::{NodeName, RoundId, RoundSet, SiteId, TimelineId, UnixMillis, Ve
 use crate::protocol::control::{RoundChange, Schedule};
 use crate::protocol::metadata::{MetadataHead, Position, RoundSets};
 use crate::settings::{ClusterSettings, NodeRole};
-use crate::statistics::Statistic;
 use crate::step::Step;
 
 const ABORT_REASON: &str = "it had not committed when the coordinators lost their state";
@@ -436,14 +435,7 @@ impl ClusterState {
         let Revocations { site_generations, mut removed_nodes, operators } = revocations;
         self.merge_access(access, operators, lost);
         self.models.max_slice_count = self.models.max_slice_count.max(models.max_slice_count);
-        let ClusterSettings { site_timeout_ms, keep_rounds, max_norm, max_magnitude, is_content_proof_required } =
-            settings;
-        let own = &mut self.settings;
-        lost.merge_value(Setting::SiteTimeout, &mut own.site_timeout_ms, site_timeout_ms);
-        lost.merge_value(Setting::KeepRounds, &mut own.keep_rounds, keep_rounds);
-        lost.merge_value(Setting::UpdateLimit(Statistic::Norm), &mut own.max_norm, max_norm);
-        lost.merge_value(Setting::UpdateLimit(Statistic::MaxMagnitude), &mut own.max_magnitude, max_magnitude);
-        lost.merge_value(Setting::ContentProof, &mut own.is_content_proof_required, is_content_proof_required);
+        lost.merge_settings(&mut self.settings, settings);
         lost.merge_value(Setting::Schedule, &mut self.schedule, schedule);
         for (id, mut site) in sites {
             site.shift_invitation(self.clock_offset_ms - clock_offset_ms);

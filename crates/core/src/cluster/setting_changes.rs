@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::settings::{ClusterSettings, SettingName, SettingValue};
 use super::timeline::Timelines;
 use super::{ClusterState, Command, Configuration, FeatureVersion};
 use crate::ids::{SiteId, UnixMillis, Version};
@@ -15,10 +16,7 @@ use crate::statistics::Statistic;
 
 #[derive(Clone, Copy)]
 pub(super) enum Setting<'a> {
-    SiteTimeout,
-    KeepRounds,
-    UpdateLimit(Statistic),
-    ContentProof,
+    Cluster(SettingName),
     Schedule,
     Gateway,
     Caches,
@@ -32,15 +30,15 @@ pub(super) enum Setting<'a> {
     Drain(&'a str),
 }
 
+const KEEP_ROUNDS: Setting = Setting::Cluster(SettingName::KeepRounds);
+
 impl Setting<'_> {
     /// The keys are stored.
     fn build_key(self) -> String {
         match self {
-            Self::SiteTimeout => "site_timeout".into(),
-            Self::KeepRounds => "keep_rounds".into(),
-            Self::UpdateLimit(Statistic::Norm) => "max_norm".into(),
-            Self::UpdateLimit(Statistic::MaxMagnitude) => "max_magnitude".into(),
-            Self::ContentProof => "content_proof".into(),
+            Self::Cluster(SettingName::SiteTimeoutMs) => "site_timeout".into(),
+            Self::Cluster(SettingName::IsContentProofRequired) => "content_proof".into(),
+            Self::Cluster(name) => name.get_field_name().into(),
             Self::Schedule => "schedule".into(),
             Self::Gateway => "gateway".into(),
             Self::Caches => "caches".into(),
@@ -56,12 +54,6 @@ impl Setting<'_> {
 impl Command {
     pub(super) fn list_setting_keys(&self) -> Vec<String> {
         let settings = match self {
-            Self::SetSettings { site_timeout_ms, keep_rounds } => {
-                let site_timeout = site_timeout_ms.map(|_| Setting::SiteTimeout);
-                site_timeout.into_iter().chain(keep_rounds.map(|_| Setting::KeepRounds)).collect()
-            }
-            Self::SetUpdateLimit { statistic, .. } => vec![Setting::UpdateLimit(*statistic)],
-            Self::SetContentProof { .. } => vec![Setting::ContentProof],
             Self::SetSchedule(_) => vec![Setting::Schedule],
             Self::ChangeAccess { change: AccessChange::SetGateway { .. }, .. } => vec![Setting::Gateway],
             Self::ChangeAccess { change: AccessChange::AddCache { .. } | AccessChange::RemoveCache { .. }, .. } => {
@@ -75,7 +67,7 @@ impl Command {
             Self::SetMaxWeight { site, .. } => vec![Setting::MaxWeight(*site)],
             Self::AddNode(spec) => vec![Setting::Drain(&spec.name)],
             Self::DrainNode { node } => vec![Setting::Drain(node)],
-            _ => Vec::new(),
+            _ => self.list_setting_values().iter().map(|value| Setting::Cluster(value.get_name())).collect(),
         };
         settings.into_iter().map(Setting::build_key).collect()
     }
@@ -99,15 +91,22 @@ impl Command {
 
 impl ActionRecord {
     /// Returns `Command::list_setting_keys` of its entry, without the retention. A record omits too much to be decoded.
+    /// Only entries before feature version 4 need this, so it takes no new command.
     fn list_setting_keys(&self) -> Vec<String> {
         let parameters = &self.parameters;
         let parse_site = |value: &Value| value["site"].as_u64().map(SiteId);
         let settings = match self.action.as_str() {
-            "set_settings" if !parameters["site_timeout_ms"].is_null() => vec![Setting::SiteTimeout],
-            "set_update_limit" => {
-                Vec::from_iter(Statistic::deserialize(&parameters["statistic"]).map(Setting::UpdateLimit))
+            "set_settings" if !parameters["site_timeout_ms"].is_null() => {
+                vec![Setting::Cluster(SettingName::SiteTimeoutMs)]
             }
-            "set_content_proof" => vec![Setting::ContentProof],
+            "set_update_limit" => {
+                let statistic = Statistic::deserialize(&parameters["statistic"]);
+                Vec::from_iter(
+                    statistic
+                        .map(|statistic| Setting::Cluster(SettingValue::from_update_limit(statistic, None).get_name())),
+                )
+            }
+            "set_content_proof" => vec![Setting::Cluster(SettingName::IsContentProofRequired)],
             "set_schedule" => vec![Setting::Schedule],
             "set_gateway" => vec![Setting::Gateway],
             "add_cache" | "remove_cache" => vec![Setting::Caches],
@@ -151,6 +150,11 @@ impl LostSettings {
         }
     }
 
+    pub fn merge_settings(&self, own: &mut ClusterSettings, other: ClusterSettings) {
+        let values = other.into_values().filter(|value| self.contains(Setting::Cluster(value.get_name())));
+        values.for_each(|value| own.set_value(value));
+    }
+
     pub fn merge_value<T>(&self, setting: Setting, own: &mut T, other: T) {
         if self.contains(setting) {
             *own = other;
@@ -160,7 +164,7 @@ impl LostSettings {
 
 /// Returns whether only `first` has changed `keep_rounds` since the logs diverged, and `second` has not run since.
 fn overrides_retention(first: &Timelines, second: &Timelines) -> bool {
-    let [change, replaced] = [first, second].map(|log| log.setting_changes.get(&Setting::KeepRounds.build_key()));
+    let [change, replaced] = [first, second].map(|log| log.setting_changes.get(&KEEP_ROUNDS.build_key()));
     change.is_some_and(|change| change.time_ms > second.began_at_ms)
         && replaced.is_none_or(|replaced| first.has_reached(replaced.entry, Version(u64::MAX)))
 }
@@ -180,20 +184,16 @@ impl Timelines {
 impl Configuration {
     /// Returns whether release 0.4.0 or a later one has set `keep_rounds` in this log.
     pub(super) fn has_retention_change(&self) -> bool {
-        self.timelines.setting_changes.contains_key(&Setting::KeepRounds.build_key())
+        self.timelines.setting_changes.contains_key(&KEEP_ROUNDS.build_key())
     }
 }
 
-/// Returns the settings of `configuration`, except for the retention.
+/// Returns the settings of `configuration` whose changes can precede feature version 4, except for the retention.
 fn list_settings(configuration: &Configuration) -> impl Iterator<Item = Setting<'_>> {
-    let limits = [Statistic::Norm, Statistic::MaxMagnitude].map(Setting::UpdateLimit);
+    let limits = [SettingName::SiteTimeoutMs, SettingName::MaxNorm, SettingName::MaxMagnitude].map(Setting::Cluster);
     let sites = configuration.sites.keys().flat_map(|&site| [Setting::Admission(site), Setting::MaxWeight(site)]);
     let drains = configuration.nodes.keys().map(|name| Setting::Drain(name));
-    [Setting::SiteTimeout, Setting::Schedule, Setting::Gateway, Setting::Caches]
-        .into_iter()
-        .chain(limits)
-        .chain(sites)
-        .chain(drains)
+    [Setting::Schedule, Setting::Gateway, Setting::Caches].into_iter().chain(limits).chain(sites).chain(drains)
 }
 
 impl ClusterState {
@@ -264,7 +264,7 @@ impl ClusterState {
         } else {
             overrides_retention(&other.timelines, &self.timelines)
         };
-        let mut keys = BTreeSet::from_iter(takes_retention.then(|| Setting::KeepRounds.build_key()));
+        let mut keys = BTreeSet::from_iter(takes_retention.then(|| KEEP_ROUNDS.build_key()));
         if self.has_feature_version(FeatureVersion::V5) && self.are_unrecorded_changes_in(other) {
             let is_recorded = |key: &String| {
                 [&self.timelines, &other.timelines].iter().any(|log| log.setting_changes.contains_key(key))
@@ -285,7 +285,7 @@ impl ClusterState {
                 },
             };
             self.timelines.setting_changes.insert(key.clone(), merged);
-            keys.extend((is_taken && *key != Setting::KeepRounds.build_key()).then(|| key.clone()));
+            keys.extend((is_taken && *key != KEEP_ROUNDS.build_key()).then(|| key.clone()));
         }
         keys
     }

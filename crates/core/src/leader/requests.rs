@@ -330,6 +330,7 @@ impl Leader {
                 }
                 propose(Command::SetSchedule(schedule.clone()))
             }
+            Request::ChangeSettings(values) => propose(Command::ChangeSettings(values.clone())),
             &Request::SetSettings { site_timeout_ms, keep_rounds } => {
                 propose(Command::SetSettings { site_timeout_ms, keep_rounds })
             }

@@ -26,7 +26,7 @@ use crate::identity::Identity;
 use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, TimelineId};
 use crate::layout::Layout;
 use crate::model::{FrozenTensors, Model};
-use crate::settings::{ClusterSettings, NodeSpec};
+use crate::settings::{ClusterSettings, NodeSpec, SettingValue};
 use crate::statistics::Statistic;
 use crate::step::{Constant, Optimizer, UpdateKind};
 
@@ -115,7 +115,9 @@ pub enum Request {
     ExplainRound { round: RoundId },
     /// Replies `Done`.
     SetSchedule(Option<Schedule>),
-    /// Replies `Done`.
+    /// Changes any settings, all or none. Replies `Done`.
+    ChangeSettings(Vec<SettingValue>),
+    /// This and the next two also work before feature version 7. Replies `Done`.
     SetSettings {
         site_timeout_ms: Option<u64>,
         #[serde(with = "crate::settings::retention_change")]
@@ -187,6 +189,7 @@ impl Request {
                 | Self::OpenStateImport { .. }
                 | Self::ChangeArchive { .. }
                 | Self::SetSchedule(_)
+                | Self::ChangeSettings(_)
                 | Self::SetSettings { .. }
                 | Self::SetUpdateLimit { .. }
                 | Self::SetContentProof { .. }

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use clap::Subcommand;
 use shardfold_config::parse_duration;
-use shardfold_core::settings::ClusterSettings;
+use shardfold_core::settings::{ClusterSettings, SettingValue};
 use shardfold_core::statistics::Statistic;
+use shardfold_core::step::Constant;
 
 use crate::context::Context;
 use crate::output::{CommandResult, format_millis};
@@ -30,6 +31,9 @@ pub enum SettingsCommand {
         /// Refuse an update that has an absolute value above this
         #[arg(long, value_parser = parse_limit, value_name = "X|none")]
         max_magnitude: Option<Limit>,
+        /// Refuse an update whose norm is above this multiple of the median norm
+        #[arg(long, value_parser = parse_ratio, value_name = "X|none")]
+        max_norm_ratio: Option<Limit>,
         /// Check every added value against its offer: refuse clients before 0.5.0, and resend only whole blocks
         #[arg(long, value_name = "true|false", hide_possible_values = true)]
         require_content_proof: Option<bool>,
@@ -58,11 +62,27 @@ fn parse_limit(text: &str) -> Result<Limit, &'static str> {
     }
 }
 
+fn parse_ratio(text: &str) -> Result<Limit, &'static str> {
+    let limit = parse_limit(text).ok().filter(|Limit(ratio)| ratio.is_none_or(|ratio| ratio > 1.0));
+    limit.ok_or("expected a finite float32 above 1, or `none`")
+}
+
 pub async fn run_settings_command(command: SettingsCommand, context: &Context) -> CommandResult {
     let client = context.create_client()?;
-    if let SettingsCommand::Set { site_timeout, keep_rounds, max_norm, max_magnitude, require_content_proof } = command
+    if let SettingsCommand::Set {
+        site_timeout,
+        keep_rounds,
+        max_norm,
+        max_magnitude,
+        max_norm_ratio,
+        require_content_proof,
+    } = command
     {
-        // It comes first, so that a cluster that is not upgraded yet refuses the whole command.
+        // The newest settings come first, so that a cluster that is not upgraded yet refuses the whole command.
+        let values = Vec::from_iter(max_norm_ratio.map(|Limit(ratio)| SettingValue::MaxNormRatio(ratio.map(Constant))));
+        if !values.is_empty() {
+            client.change_settings(values).await?;
+        }
         if let Some(is_required) = require_content_proof {
             client.set_content_proof(is_required).await?;
         }
@@ -82,10 +102,11 @@ pub async fn run_settings_command(command: SettingsCommand, context: &Context) -
 
 pub fn format_settings(settings: &ClusterSettings) -> String {
     let kept = settings.keep_rounds.map_or_else(|| "all".to_owned(), |count| count.to_string());
-    let limits: String = [("norm", settings.max_norm), ("magnitude", settings.max_magnitude)]
-        .into_iter()
-        .filter_map(|(name, limit)| Some(format!(", max {name} {:?}", limit?.0)))
-        .collect();
+    let limits: String =
+        [("norm", settings.max_norm), ("magnitude", settings.max_magnitude), ("norm ratio", settings.max_norm_ratio)]
+            .into_iter()
+            .filter_map(|(name, limit)| Some(format!(", max {name} {:?}", limit?.0)))
+            .collect();
     let proof = if settings.is_content_proof_required { ", content proof required" } else { "" };
     format!("Settings: site timeout {}, kept rounds: {kept}{limits}{proof}", format_millis(settings.site_timeout_ms))
 }

@@ -6,6 +6,8 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, RoundSet};
 use shardfold_core::leader::Step;
 use shardfold_core::protocol::control::{Request, Response, RoundSelector};
+use shardfold_core::settings::SettingValue;
+use shardfold_core::step::Constant;
 
 use super::{Cluster, EVENT_COUNT};
 
@@ -16,6 +18,7 @@ pub(super) struct ConfirmedChanges {
     pub last_commit: Option<RoundId>,
     site_timeout_ms: Option<u64>,
     keep_rounds: Option<u32>,
+    max_norm_ratio: Option<Constant>,
 }
 
 impl Cluster {
@@ -43,6 +46,9 @@ impl Cluster {
         let command = if self.random.random() {
             self.confirmed.keep_rounds = Some(value);
             Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(value)) }
+        } else if value % 2 == 0 {
+            self.confirmed.max_norm_ratio = Some(Constant(1e6 + value as f32));
+            Command::ChangeSettings(vec![SettingValue::MaxNormRatio(self.confirmed.max_norm_ratio)])
         } else {
             self.confirmed.site_timeout_ms = Some(self.config.settings.site_timeout_ms + u64::from(value));
             Command::SetSettings { site_timeout_ms: self.confirmed.site_timeout_ms, keep_rounds: None }
@@ -56,6 +62,10 @@ impl Cluster {
         assert!(
             expected.site_timeout_ms.is_none_or(|value| value == actual.site_timeout_ms),
             "site_timeout is reverted"
+        );
+        assert!(
+            expected.max_norm_ratio.is_none_or(|ratio| Some(ratio) == actual.max_norm_ratio),
+            "max_norm_ratio is reverted"
         );
         assert!(actual.keep_rounds.is_none() || actual.keep_rounds >= expected.keep_rounds, "keep_rounds is lowered");
     }

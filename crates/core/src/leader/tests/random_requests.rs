@@ -101,6 +101,7 @@ impl Generator {
             },
             Request::SetUpdateLimit { statistic: self.choose(&Statistic::ALL), limit: Some(self.choose_constant()) },
             Request::SetUpdateLimit { statistic: self.choose(&Statistic::ALL), limit: None },
+            Request::ChangeSettings(vec![crate::settings::SettingValue::MaxNormRatio(Some(self.choose_constant()))]),
             Request::AddSites(vec![NewSite { site, name: None, max_weight: self.choose_option(9), invitation }]),
             Request::RevokeSite { site },
             Request::ChangeArchive {
