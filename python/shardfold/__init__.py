@@ -17,6 +17,7 @@ from shardfold.errors import (
     ShardfoldError,
     StaleBaseError,
     UnavailableError,
+    UnchangedUpdateError,
     ValueLimitError,
 )
 from shardfold.local import LocalCluster
@@ -40,6 +41,7 @@ __all__ = [
     "SiteLoop",
     "StaleBaseError",
     "UnavailableError",
+    "UnchangedUpdateError",
     "ValueLimitError",
     "__version__",
     "run_command",

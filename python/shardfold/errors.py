@@ -26,6 +26,10 @@ class InvalidValueError(InvalidInputError):
     """The update holds NaN, infinity or a weighted value above 2^100."""
 
 
+class UnchangedUpdateError(InvalidInputError):
+    """The update equals its base, or is a delta of zeros. No offer was made, so the round still waits."""
+
+
 class RefusedError(ShardfoldError):
     """The cluster refused the request (exit code 3)."""
 
@@ -61,6 +65,7 @@ class UnavailableError(ShardfoldError):
 _CLASS_BY_CODE: dict[str, type[ShardfoldError]] = {
     "layout_mismatch": LayoutMismatchError,
     "invalid_value": InvalidValueError,
+    "unchanged_update": UnchangedUpdateError,
     "late": LateError,
     "stale_base": StaleBaseError,
     "value_limit": ValueLimitError,

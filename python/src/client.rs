@@ -86,6 +86,8 @@ struct UploadArguments {
     weight: u64,
     base: Option<RoundId>,
     updates: Option<shardfold_core::step::UpdateKind>,
+    #[serde(default)]
+    is_unchanged_allowed: bool,
     max_rate: Option<String>,
     #[serde(with = "UntilArgument")]
     until: Until,
@@ -197,12 +199,30 @@ impl Client {
         options: &str,
         on_poll: PollCallback<'_>,
     ) -> PyResult<String> {
-        let UploadArguments { round, weight, base, updates, max_rate, until, is_uncompressed, change } =
-            parse_arguments(options)?;
+        let UploadArguments {
+            round,
+            weight,
+            base,
+            updates,
+            is_unchanged_allowed,
+            max_rate,
+            until,
+            is_uncompressed,
+            change,
+        } = parse_arguments(options)?;
         let (reference, _reference_lease) = reference.as_ref().map(Location::build_update).unzip();
         let max_rate = parse_max_rate(max_rate)?;
-        let options =
-            SubmitOptions { weight, base, updates, max_rate, until, is_uncompressed, reference, ..Default::default() };
+        let options = SubmitOptions {
+            weight,
+            base,
+            updates,
+            is_unchanged_allowed,
+            max_rate,
+            until,
+            is_uncompressed,
+            reference,
+            ..Default::default()
+        };
         let progress = options.progress.clone();
         let upload = move |client: shardfold_client::Client, update| async move {
             match round {

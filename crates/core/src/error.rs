@@ -14,6 +14,8 @@ pub enum ErrorCode {
     LayoutMismatch,
     /// NaN, infinity or a weighted value above 2^100.
     InvalidValue,
+    /// The update equals its base, or is a delta of zeros. Only a client creates this code.
+    UnchangedUpdate,
     /// The round, site or node does not exist.
     NotFound,
     /// The offer came after the cutoff.
@@ -69,7 +71,11 @@ impl ErrorCode {
     pub fn get_exit_code(self) -> u8 {
         match self {
             Self::VerificationFailed => 1,
-            Self::InvalidArgument | Self::InvalidFile | Self::LayoutMismatch | Self::InvalidValue => 2,
+            Self::InvalidArgument
+            | Self::InvalidFile
+            | Self::LayoutMismatch
+            | Self::InvalidValue
+            | Self::UnchangedUpdate => 2,
             Self::Aborted => 4,
             Self::Unavailable | Self::Overloaded => 5,
             _ => 3,

@@ -223,6 +223,7 @@ class Client:
         weight: int = 1,
         base: int | None = None,
         updates: UpdateKind | None = None,
+        allow_unchanged: bool = False,
         reference: Update | None = None,
         max_rate: Rate | None = None,
         until: Literal["accepted", "committed"] = "committed",
@@ -234,7 +235,8 @@ class Client:
         `update` is a path, a mapping of arrays or tensors such as a state dict, or one flat vector. Tensors
         in host memory are read in place and must not change until the call returns. Calling again with the
         same update resumes the upload or reports its outcome. With `updates`, a round that takes the other
-        kind refuses the update.
+        kind refuses the update. Weights that equal the base, and a delta of zeros, raise
+        `UnchangedUpdateError` unless `allow_unchanged` is set.
 
         `reference` is an unchanged copy of the round that the update was trained from, and makes an upload of
         weights smaller. The default is the output of the site's last `fetch`, if it is unchanged.
@@ -253,6 +255,7 @@ class Client:
             weight=weight,
             base=base,
             updates=updates,
+            is_unchanged_allowed=bool(allow_unchanged),
             reference=reference,
             max_rate=format_rate(max_rate),
             until=until,

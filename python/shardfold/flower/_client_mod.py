@@ -50,11 +50,16 @@ def _report_order(
 
 
 def offload_arrays(
-    message: Message, context: Context, call_next: Callable[[Message, Context], Message]
+    message: Message,
+    context: Context,
+    call_next: Callable[[Message, Context], Message],
+    *,
+    allow_unchanged: bool = False,
 ) -> Message:
     """A ClientApp mod that fetches the model into the message and submits the reply's arrays.
 
-    The site's profile is `shardfold-profile` of the node's configuration, or `SHARDFOLD_PROFILE`.
+    The site's profile is `shardfold-profile` of the node's configuration, or `SHARDFOLD_PROFILE`. A reply
+    with the received arrays fails, unless the mod is `partial(offload_arrays, allow_unchanged=True)`.
     """
     if RECORD_KEY not in message.content.config_records:
         return call_next(message, context)
@@ -102,6 +107,7 @@ def offload_arrays(
                 weight=weight,
                 base=settings["base"],
                 updates="weights",
+                allow_unchanged=allow_unchanged,
                 reference=view_record(base_record, stored_names) if has_base else None,
                 until="accepted",
                 progress=False,

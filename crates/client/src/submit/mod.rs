@@ -45,6 +45,8 @@ pub struct SubmitOptions {
     pub base: Option<RoundId>,
     /// What the update is. A round that takes the other kind refuses it.
     pub updates: Option<UpdateKind>,
+    /// `submit` offers weights that equal the base, and a delta of zeros.
+    pub is_unchanged_allowed: bool,
     /// Bytes per second, over all connections.
     pub max_rate: Option<u64>,
     pub until: Until,
@@ -61,6 +63,7 @@ impl Default for SubmitOptions {
             weight: 1,
             base: None,
             updates: None,
+            is_unchanged_allowed: false,
             max_rate: None,
             until: Until::default(),
             is_uncompressed: false,

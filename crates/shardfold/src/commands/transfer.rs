@@ -47,6 +47,9 @@ pub struct SubmitArguments {
     /// What the update is; a round that takes the other kind refuses it [default: not checked]
     #[arg(long, value_parser = build_variant_parser::<UpdateKind>(&["weights", "deltas"]))]
     updates: Option<UpdateKind>,
+    /// Submit weights that equal the base, or a delta of zeros, instead of refusing them as untrained
+    #[arg(long)]
+    allow_unchanged: bool,
     /// When to return; after `accepted`, the round can still abort
     #[arg(long, value_enum, default_value = "committed")]
     until: Milestone,
@@ -172,15 +175,34 @@ impl TransferArguments {
 }
 
 pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> CommandResult {
-    let SubmitArguments { update, round, weight, base, updates, until, reference, is_uncompressed, transfer } =
-        arguments;
+    let SubmitArguments {
+        update,
+        round,
+        weight,
+        base,
+        updates,
+        allow_unchanged,
+        until,
+        reference,
+        is_uncompressed,
+        transfer,
+    } = arguments;
     let until = match until {
         Milestone::Accepted => Until::Accepted,
         Milestone::Committed => Until::Committed,
     };
     let (max_rate, reference) = (transfer.max_rate, reference.map(Update::Path));
-    let options =
-        SubmitOptions { weight, base, updates, max_rate, until, is_uncompressed, reference, ..Default::default() };
+    let options = SubmitOptions {
+        weight,
+        base,
+        updates,
+        is_unchanged_allowed: allow_unchanged,
+        max_rate,
+        until,
+        is_uncompressed,
+        reference,
+        ..Default::default()
+    };
     let client = context.create_client()?;
     let upload = client.submit(round, Update::Path(update), &options);
     let receipt = transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?;
