@@ -1,7 +1,9 @@
 """The tensors that `SiteLoop` loads are those that train: copies, master weights, wrappers and errors."""
 
 import copy
+import gc
 import re
+import weakref
 
 import numpy as np
 import peft
@@ -90,6 +92,18 @@ def test_state_dict_that_its_module_stops_using_is_not_submitted(operator, clien
     assert operator.get_round(round)["offered"] == []
 
 
+def test_allow_unchanged_submits_a_copy_that_was_not_written(operator, client):
+    network, published = build_network(1), build_network(0).state_dict()
+    state = copy.deepcopy(network.state_dict())
+    round = publish_and_open_round(operator, published)
+    with shardfold.SiteLoop(client, state, allow_unchanged=True) as loop:
+        next(iter(loop))
+        network.load_state_dict(state)
+        train_network(network)
+        loop.submit()
+    assert_same_tensors(operator.fetch_state_dict(round)[1], published)
+
+
 def test_copy_with_other_values_than_its_module_is_refused(operator, client):
     network = build_network(1)
     state = {**network.state_dict(), "2.weight": torch.zeros(4, 4, 1, 1)}
@@ -123,6 +137,18 @@ def test_untrained_layer_beside_a_moving_average_is_accepted(operator, client, u
         loop.submit()
     expected[0].requires_grad_(False)
     assert_same_tensors(operator.fetch_state_dict(round)[1], train_network(expected).state_dict())
+
+
+def test_search_for_copies_keeps_no_module_alive(operator, client, request):
+    network, teacher = build_network(1), build_network(2)
+    reference = weakref.ref(teacher)
+    publish_and_open_round(operator, build_network(0).state_dict())
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    with shardfold.SiteLoop(client, network.state_dict()) as loop:
+        next(iter(loop))
+        del teacher
+        assert reference() is None
 
 
 class MasterSGD(torch.optim.Optimizer):
@@ -242,6 +268,24 @@ def test_peft_model_trains_a_published_state_dict(operator, client):
             loop.submit()
     train_peft_model(expected)
     assert_same_tensors(operator.fetch_state_dict(round)[1], expected.state_dict())
+
+
+def test_advice_for_a_prompt_encoder_works(operator, client):
+    config = peft.PromptEncoderConfig(task_type="CAUSAL_LM", num_virtual_tokens=4, encoder_hidden_size=8)
+    expected, model = (build_peft_model(seed, config) for seed in (1, 2))
+    operator.publish(peft.get_peft_model_state_dict(expected), new_layout=True)
+    with (
+        pytest.raises(shardfold.InvalidInputError, match=r"pass model\.prompt_encoder"),
+        shardfold.SiteLoop(client, model) as loop,
+    ):
+        next(iter(loop))
+    round = publish_and_open_round(operator, expected.prompt_encoder.state_dict())
+    with shardfold.SiteLoop(client, model.prompt_encoder) as loop:
+        next(iter(loop))
+        train_peft_model(model)
+        loop.submit()
+    train_peft_model(expected)
+    assert_same_tensors(operator.fetch_state_dict(round)[1], expected.prompt_encoder.state_dict())
 
 
 def test_advice_for_several_adapters_works(operator, client):

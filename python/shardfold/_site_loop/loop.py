@@ -82,6 +82,7 @@ class SiteLoop:
     `state_directory` keeps each update until its outcome is known, so that a restarted site resumes it.
     `resize` gets the cluster's model when `model` does not match it, and changes `model` or returns another.
     `apply_pending` adds the site's own deltas that `base` does not include yet to the loaded values.
+    `allow_unchanged` submits tensors that the iteration did not change, which are otherwise refused.
     Other arguments are those of `Client.fetch_into`. With DTensors or a `group`, every rank runs the loop.
     """
 
@@ -94,6 +95,7 @@ class SiteLoop:
         last_round: int | None = None,
         resize: Callable[[ModelDescription], SiteModel | None] | None = None,
         apply_pending: bool = True,
+        allow_unchanged: bool = False,
         skip_frozen: bool = False,
         tied: Mapping[str, str] | None = None,
         max_rate: Rate | None = None,
@@ -110,6 +112,7 @@ class SiteLoop:
         self._last_round = last_round
         self._resize = resize
         self._apply_pending = apply_pending
+        self._allow_unchanged = allow_unchanged
         self._skip_frozen = skip_frozen
         self._tied = dict(tied or {})
         self._transfer_options = {"max_rate": max_rate, "progress": progress}
@@ -143,7 +146,8 @@ class SiteLoop:
             cleanup.callback(self._training_check.end_iteration)
             worker = Worker(self._client, self._group, f"{loop_id}/upload")
             self._store = self._open_store(cleanup)
-            self._uploader = Uploader(worker, self._store, self._last_round, options, on_change)
+            upload_options = {**options, "allow_unchanged": self._allow_unchanged}
+            self._uploader = Uploader(worker, self._store, self._last_round, upload_options, on_change)
             cleanup.callback(self._uploader.close)
             for update in self._uploader.restore_updates():
                 logger.info("Resuming the update that was trained from round %d", update.header.base)
@@ -240,7 +244,9 @@ class SiteLoop:
             return secrets.token_hex(8)
         with worker.exchange.reserve_channel():
             collective = Collective({}, worker.exchange, self._client._get_native().owner_id)
-            collective.check_equal_arguments("loop", lambda: f"skip_frozen={self._skip_frozen}")
+            collective.check_equal_arguments(
+                "loop", lambda: f"skip_frozen={self._skip_frozen}, allow_unchanged={self._allow_unchanged}"
+            )
             worker.exchange.share_credentials()  # It uses the group, which other threads must not.
             return worker.exchange.gather_results("the start of a loop", lambda: secrets.token_hex(8))[0]
 
@@ -535,8 +541,8 @@ class SiteLoop:
                     f"load_state_dict did not keep the values of {names[:8]}; the model ties or rounds them"
                 )
                 raise LayoutMismatchError(message, "layout_mismatch")
-            is_captured = not hasattr(self.model, "state_dict")
-            self._training_check.start_iteration(model.select_tensors(base.tensors), is_captured)
+            may_be_copies = not hasattr(self.model, "state_dict") and not self._allow_unchanged
+            self._training_check.start_iteration(model.select_tensors(base.tensors), may_be_copies)
             return self._frozen.detect_changes(model)
 
         try:

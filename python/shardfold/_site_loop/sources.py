@@ -39,6 +39,12 @@ class PeftAdapter:
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         import peft
 
+        encoders = getattr(self._model, "prompt_encoder", None)
+        if encoders and any(is_instance(module, "torch.nn", "Linear") for module in encoders.modules()):
+            raise build_argument_error(
+                "the adapter's tensor 'prompt_embeddings' is the output of its prompt encoder, so it cannot "
+                "be loaded; publish model.prompt_encoder.state_dict(), and pass model.prompt_encoder"
+            )
         peft.set_peft_model_state_dict(self._model, dict(state), self._adapter_name)
 
 

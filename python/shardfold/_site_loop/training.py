@@ -8,9 +8,9 @@ import gc
 import sys
 import threading
 from collections.abc import Iterator, Mapping
-from itertools import chain, compress, starmap, tee
+from itertools import chain, starmap
 from typing import Any, NamedTuple
-from weakref import WeakSet
+from weakref import WeakSet, ref
 
 from shardfold._site_loop.samples import Sample, identify_storage, sample_tensor, sample_tensors
 from shardfold._tensors import convert_model_errors
@@ -25,16 +25,12 @@ _active_checks: "WeakSet[TrainingCheck]" = WeakSet()
 _active_checks_lock = threading.Lock()
 
 
-def find_instances(base_class: type) -> list[Any]:
-    """Returns the live instances. No API leads from a tensor to its module, or from that to its optimizer."""
-    # No other thread may run while the list exists: building a tuple fails if that has a second reference.
-    objects, duplicates = tee(chain.from_iterable(starmap(gc.get_objects, [()])))
-    is_subclass = functools.partial(type.__subclasscheck__, base_class)
-    return list(compress(objects, map(is_subclass, map(type, duplicates))))
-
-
 def find_modules() -> list[Any]:
-    return find_instances(sys.modules["torch"].nn.Module)
+    """Returns the live modules. No API leads from a tensor to its module, or from that to its engine."""
+    # No other thread may run before the filter: building a tuple fails if that has a second reference.
+    callables = list(filter(callable, chain.from_iterable(starmap(gc.get_objects, [()]))))
+    module_class = sys.modules["torch"].nn.Module
+    return [item for item in callables if issubclass(type(item), module_class)]
 
 
 def resolve_parameter(modules: list[Any], name: str) -> Iterator[Any]:
@@ -51,7 +47,7 @@ def refresh_deepspeed_masters(tensors: Mapping[str, Any]) -> None:
     if (engine_class := getattr(sys.modules.get("deepspeed"), "DeepSpeedEngine", None)) is None:
         return
     storages = set(map(identify_storage, tensors.values())) - {None}
-    for engine in find_instances(engine_class):
+    for engine in (module for module in find_modules() if isinstance(module, engine_class)):
         refresh = getattr(vars(engine).get("optimizer"), "refresh_fp32_params", None)
         if refresh and not storages.isdisjoint(map(identify_storage, engine.parameters())):
             with convert_model_errors(
@@ -95,7 +91,7 @@ def register_step_hook() -> None:
 
 
 class SampledParameter(NamedTuple):
-    module: Any
+    module_reference: "ref[Any]"
     name: str
     sample: Sample
 
@@ -121,17 +117,17 @@ class TrainingCheck:
             self._previous = sample_tensors(tensors)
         self._has_trained = False
 
-    def start_iteration(self, tensors: Mapping[str, Any], is_captured: bool) -> None:
-        """Runs after a load. With `is_captured`, `tensors` do not come from a module's `state_dict()`."""
+    def start_iteration(self, tensors: Mapping[str, Any], may_be_copies: bool) -> None:
+        """Runs after a load. Without `may_be_copies`, `check_captured_tensors` accepts any tensors."""
         self._loaded = sample_tensors(tensors)
         if not self._loaded:
             return
         refresh_deepspeed_masters(tensors)
         self._storages = {identify_storage(tensors[name]) for name in self._loaded}
-        if is_captured:
+        if may_be_copies:
             self._versions = {name: get_version(tensors[name]) for name in self._loaded}
             self._parameters = [
-                SampledParameter(module, name, sample)
+                SampledParameter(ref(module), name, sample)
                 for module in find_modules()
                 for name, parameter in list_own_tensors(module, "_parameters")
                 if (sample := sample_tensor(parameter))
@@ -191,8 +187,9 @@ class TrainingCheck:
             return
         modules = find_modules()
         namesakes = {(name, id(item)) for name in samples for item in resolve_parameter(modules, name)}
-        for module, parameter_name, start in self._parameters:
-            parameter = module._parameters.get(parameter_name)
+        for module_reference, parameter_name, start in self._parameters:
+            module = module_reference()
+            parameter: Any = getattr(module, "_parameters", {}).get(parameter_name)
             if (trained := sample_tensor(parameter)) is None or trained.matches(start):
                 continue
             for name, sample in samples.items():

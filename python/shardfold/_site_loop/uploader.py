@@ -17,6 +17,7 @@ from shardfold.errors import (
     MissedRoundError,
     RefusedError,
     ShardfoldError,
+    UnchangedUpdateError,
     ValueLimitError,
     build_argument_error,
 )
@@ -124,6 +125,14 @@ class Uploader:
             self._worker.run_on_all_ranks("the save of an update", saving.result)
             try:
                 receipt = self._submit_until_decided(update, reference)
+            except UnchangedUpdateError as error:
+                self._delete_update(update.header)
+                if not is_saved:
+                    error.add_note("SiteLoop has discarded the update. It takes allow_unchanged=True too.")
+                    raise
+                # The program can have been corrected since. If not, its next update raises the error.
+                logger.warning("Discarding saved update %d: %s", update.header.serial, error)
+                return None
             except ShardfoldError as error:
                 # A restart would otherwise fail on the same update.
                 if isinstance(error, InvalidValueError | LayoutMismatchError) or error.code == "weight_limit":
