@@ -110,6 +110,26 @@ def test_site_that_is_revoked_after_its_acceptance_learns_of_the_commit(cluster,
         cluster.run_command(*command, site=1).expect_error(EXIT_REFUSED, "revoked")
 
 
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_submit_that_is_restarted_after_its_revocation_learns_the_outcome(cluster, workload, is_aborted):
+    round_number = cluster.open_round(pass_size=1)
+    submits = workload.start_submits(cluster, round_number, [1, 2])
+    wait_until(lambda: 1 in cluster.show_round(round_number)["accepted"], "the acceptance of site 1")
+    submits.pop(1).kill()
+    cluster.run_command("site", "revoke", 1).expect_success()
+    if is_aborted:
+        cluster.run_command("round", "abort", round_number).expect_success()
+        workload.start_submit(cluster, 1, round_number).wait_for_exit().expect_error(EXIT_ABORTED)
+        return
+    submits |= workload.start_submits(cluster, round_number, [1, 3, 4])
+    workload.check_commit(cluster, round_number, submits)
+    workload.start_submit(cluster, 1, round_number).wait_for_exit().expect_success()
+    other_update = cluster.run_command("submit", workload.model_path, site=1, round=round_number)
+    assert other_update.expect_error(EXIT_REFUSED)["error"] == "conflict"
+    next_submit = workload.start_submit(cluster, 1, cluster.open_round())
+    assert next_submit.wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "unauthorized"
+
+
 def test_site_that_is_revoked_after_its_acceptance_learns_of_the_abort(cluster, workload):
     round_number = cluster.open_round(pass_size=1)
     submits = workload.start_submits(cluster, round_number, [1, 2])

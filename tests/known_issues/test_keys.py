@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from tests.support.command import EXIT_REFUSED, wait_until
+from tests.support.command import wait_until
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.workload import Workload
 from tests.test_keys import copy_file, rotate_ca, wait_for_outdated
@@ -36,22 +36,6 @@ def test_revoking_an_operator_revokes_the_profiles_that_it_issued(cluster):
     result = cluster.run_command("round", "list", profile=issued_profile)
     with check_promise():
         assert result.exit_code != 0
-
-
-@known_bug("N69", "a `submit` that is restarted after its revocation exits 3 although its update commits")
-def test_submit_that_is_restarted_after_its_revocation_learns_of_the_commit(start_cluster, workload):
-    cluster = start_cluster(workload.model_path, workload.sites)
-    round_number = cluster.open_round(pass_size=1)
-    submits = workload.start_submits(cluster, round_number, [1, 2])
-    wait_until(lambda: 1 in cluster.show_round(round_number)["accepted"], "the acceptance of site 1")
-    submits.pop(1).kill()
-    cluster.run_command("site", "revoke", 1).expect_success()
-    workload.start_submits(cluster, round_number, [3, 4])
-    assert cluster.wait_for_commit(round_number)["accepted"] == workload.sites
-    result = workload.start_submit(cluster, 1, round_number).wait_for_exit()
-    assert result.exit_code in (0, EXIT_REFUSED), result
-    with check_promise():
-        assert result.exit_code == 0
 
 
 @known_bug("K19", "an aggregator that is cut off from the leader serves a revoked site")

@@ -16,8 +16,9 @@ use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
-use shardfold_core::protocol::control::Request;
-use shardfold_core::protocol::view::{RoundState, RoundView};
+use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::report::SiteReport;
+use shardfold_core::protocol::view::{RoundState, RoundView, SiteOutcome};
 use shardfold_core::step::UpdateKind;
 use tokio::sync::OnceCell;
 
@@ -92,6 +93,34 @@ pub struct Receipt {
 impl Client {
     /// Submits `update` to `round`. Repeating the call resumes the upload, or reports the outcome.
     pub async fn submit(&self, round: RoundId, update: Update, options: &SubmitOptions) -> Result<Receipt> {
+        match self.check_and_submit(round, update.clone(), options).await {
+            // The repeated offer fails with `Conflict` unless `update` is the accepted one.
+            Err(error) if error.code == ErrorCode::Unauthorized && self.is_accepted_or_aborted(round).await? => {
+                let prepared = Box::pin(self.select_model(round).prepare_update(update, options.weight)).await?;
+                Box::pin(self.submit_prepared(round, &prepared, options)).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Sends one heartbeat, which the leader answers even if the site was revoked after its acceptance in `round`.
+    async fn is_accepted_or_aborted(&self, round: RoundId) -> Result<bool> {
+        if self.get_identity().is_operator() {
+            return Ok(false);
+        }
+        let poll = Request::PollSite { round, known_serial: 0, report: SiteReport::default() };
+        match self.control.call(&poll, self.timeout).await {
+            Ok(Response::Site(view)) => Ok(match view.outcome {
+                SiteOutcome::Accepted | SiteOutcome::Committed => true,
+                SiteOutcome::Failed(error) => error.code == ErrorCode::Aborted,
+                SiteOutcome::NotOffered | SiteOutcome::Uploading => false,
+            }),
+            Err(outage) if outage.code.is_retryable() => Err(outage),
+            _ => Ok(false),
+        }
+    }
+
+    async fn check_and_submit(&self, round: RoundId, update: Update, options: &SubmitOptions) -> Result<Receipt> {
         check_weight(options.weight)?;
         let started_at = Instant::now();
         let client = self.select_model(round);

@@ -21,16 +21,21 @@ pub(super) fn is_known(state: &ClusterState, identity: &Identity) -> bool {
 }
 
 /// A revocation leaves an accepted update in its round, so the `submit` that waits for that round must learn its outcome.
-fn is_poll_of_accepted_site(state: &ClusterState, identity: &Identity, request: &Request) -> bool {
-    let (Identity::Site { site, .. }, Request::PollSite { round, .. }) = (identity, request) else { return false };
-    state
-        .get_round(*round)
-        .is_ok_and(|round| round.shape.kind == RoundKind::Average && round.is_accepted_or_aborted(*site))
+/// A restarted one also needs the round's model, to hash its update and repeat the offer, which changes no state.
+fn is_outcome_request_of_accepted_site(state: &ClusterState, identity: &Identity, request: &Request) -> bool {
+    let Identity::Site { site, .. } = identity else { return false };
+    let id = match *request {
+        Request::PollSite { round, .. } => round,
+        // After a new admission, the accepted offer may be from a later certificate.
+        Request::Offer { round, .. } | Request::GetModel { round: Some(round), .. } if !is_known(state, identity) => round,
+        _ => return false,
+    };
+    state.get_round(id).is_ok_and(|round| round.shape.kind == RoundKind::Average && round.is_accepted_or_aborted(*site))
 }
 
 pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, request: &Request) -> Result<()> {
     if (state.revocations.is_revoked(identity) || !is_known(state, identity))
-        && !is_poll_of_accepted_site(state, identity, request)
+        && !is_outcome_request_of_accepted_site(state, identity, request)
     {
         return Err(Error::new(
             ErrorCode::Unauthorized,
