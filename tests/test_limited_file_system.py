@@ -1,15 +1,17 @@
-"""`fetch` on a file system without `flock` or `fsync` of directories, as some Lustre and NFS mounts are."""
+"""Commands on a file system without `flock` or `fsync` of directories, as some Lustre and NFS mounts are."""
 
 import os
 import signal
 import subprocess
+import tomllib
 
 import numpy as np
 import pytest
 
-from tests.support.command import EXIT_USAGE, wait_until
+from tests.support.command import EXIT_UNAVAILABLE, EXIT_USAGE, wait_until
 from tests.support.models import load_checkpoint
 from tests.support.reference import assert_same_bits
+from tests.test_renewal import get_config_path
 
 PRELOAD_SOURCE = """
 #include <errno.h>
@@ -62,3 +64,26 @@ def test_later_of_two_concurrent_fetches_writes_the_output(limited_cluster, work
     earlier.wait_for_exit().expect_error(EXIT_USAGE, "another fetch")
     assert_same_bits(np.load(path), workload.vectors[2])
     assert os.listdir(path.parent) == ["output.npy"]
+
+
+@pytest.mark.parametrize("is_mixed", [False, True])
+def test_concurrent_rotations_keep_the_ca_key(limited_cluster, is_mixed):
+    """With `is_mixed`, `flock` works for one of the commands, as on another machine's mount."""
+    cluster = limited_cluster
+    paths = [cluster.directory / "authority.toml", get_config_path(cluster, "coordinator-0")]
+    rotations = [cluster.start_command("ca", "rotate", authority=paths[0]) for _ in range(2)]
+    if is_mixed:
+        del cluster.environment["LD_PRELOAD"]
+    rotations.append(cluster.start_command("ca", "rotate", authority=paths[0]))
+    results = [rotation.wait_for_exit() for rotation in rotations]
+    assert len({tomllib.loads(path.read_text())["ca_private_key"] for path in paths}) == 1
+    assert max(result.expect_success()["signing_ca"] for result in results) == 3
+    assert not list(cluster.directory.glob(".*.lock"))
+
+
+def test_lock_of_a_killed_command_is_named_in_the_error(limited_cluster):
+    profile = limited_cluster.get_profile()
+    (lock_path := profile.with_name(f".{profile.name}.lock")).mkdir()
+    limited_cluster.start_command("renew").wait_for_exit(120).expect_error(EXIT_UNAVAILABLE, lock_path.name)
+    lock_path.rmdir()
+    limited_cluster.run_command("renew").expect_success()

@@ -12,4 +12,4 @@ The first version left the lock file in place, where it kept its owner through a
 
 **Test.** `test_concurrent_rotations_keep_the_ca_key` and `test_concurrent_node_additions_add_different_nodes` in `tests/test_renewal.py`.
 
-**Cost and limits.** Two copies of a file, or a file system that refuses `flock`, get no exclusion.
+**Cost and limits.** Two copies of a file get no exclusion. For a file system that refuses `flock`, see [N272](N272-failed-flock-ignored.md).

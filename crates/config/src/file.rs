@@ -68,9 +68,17 @@ pub fn write_private_file(path: &Path, content: &[u8]) -> Result<()> {
         file.write_all(content)?;
         file.as_file().sync_all()?;
         file.persist(&target)?;
-        File::open(directory)?.sync_all()
+        sync_directory(directory)
     };
     write().map_err(|error| build_file_error("write", path, error))
+}
+
+/// Succeeds on the Lustre, NFS, SMB and FUSE mounts that have no `fsync` for a directory.
+pub fn sync_directory(path: &Path) -> io::Result<()> {
+    match File::open(path)?.sync_all() {
+        Err(error) if matches!(error.kind(), io::ErrorKind::Unsupported | io::ErrorKind::InvalidInput) => Ok(()),
+        synced => synced,
+    }
 }
 
 pub(crate) fn get_directory(path: &Path) -> &Path {

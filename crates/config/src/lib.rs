@@ -10,7 +10,7 @@ mod units;
 
 pub use file::{
     FORMAT_VERSION, build_file_error, load_versioned, parse_toml, quote_path, read_limited_text, read_text,
-    save_versioned, write_private_file,
+    save_versioned, sync_directory, write_private_file,
 };
 pub use file_lock::FileLock;
 pub use identity_file::IdentityFile;

@@ -112,7 +112,12 @@ pub async fn lock_file(path: &Path, timeout: Duration) -> Result<FileLock> {
             return Ok(lock);
         }
         if started_at.elapsed() >= timeout {
-            let message = format!("another command is changing {}; run this again once it has ended", path.display());
+            let lock_path = FileLock::locate_lock(path).map_err(|error| build_file_error("lock", path, error))?;
+            let message = format!(
+                "another command is changing {}; run this again once it has ended, and remove {} if it was killed",
+                path.display(),
+                lock_path.display()
+            );
             return Err(Error::new(ErrorCode::Unavailable, message));
         }
         tokio::time::sleep(LOCK_POLL_INTERVAL).await;

@@ -14,6 +14,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsE
 use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
+use shardfold_config::sync_directory;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, Result};
 use shardfold_core::ids::{RoundId, SliceIndex};
@@ -315,13 +316,9 @@ fn copy_permissions(old_path: &Path, new_path: &Path) -> io::Result<()> {
     if new.mode() & 0o777 == mode { Ok(()) } else { fs::set_permissions(new_path, PermissionsExt::from_mode(mode)) }
 }
 
-/// Some Lustre, NFS, SMB and FUSE mounts refuse `flock`, or `fsync` on a directory, with one of these errors.
+/// Some Lustre, NFS, SMB and FUSE mounts refuse `flock` with one of these errors.
 fn is_unsupported(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::NOSYS | Errno::OPNOTSUPP | Errno::NOLCK | Errno::INVAL))
-}
-
-fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all().or_else(|error| if is_unsupported(&error) { Ok(()) } else { Err(error) })
 }
 
 fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
