@@ -7,9 +7,14 @@ raised. The other ranks returned the round, although their module was unchanged.
 
 **Cause.** The check needs the call to have released its target, so it ran after the last exchange.
 
-**Open. Failed attempt.** The ranks shared the check's result in one more exchange. That fixed this case, and undid a part of K32's fix: a rank that
-was paused or interrupted after the download made the others raise, although they had the round. `test_ranks_hold_one_round_after_a_late_interrupt`
-and `test_rank_that_resumes_after_the_end_of_a_call_learns_its_success` failed. That takes an ordinary fault, and this bug a wrong argument that one
-rank reports, so the change was undone.
+**Failed attempt.** The ranks shared the check's result in one more exchange. That fixed this case, and undid a part of K32's fix: a rank that
+was paused or interrupted after the download made the others raise, although they had the round.
 
-**Test.** The expected failure `test_every_rank_raises_if_one_has_loaded_a_temporary_copy` in python/tests/test_ranks.py.
+**Fix.** The call replaces its target by new views, which releases a temporary argument. Before the download, the ranks exchange whether the use count of any storage
+shows no other owner. Only then do they share the exact check's result at the end.
+
+**Rejected.** Raising from the use count alone would save that download. It would also refuse a copy that the call does not write, or a storage that the caller holds without a tensor.
+
+**Test.** `test_every_rank_raises_if_one_has_loaded_a_temporary_copy` and `test_tensors_with_an_owner_need_no_exchange_after_the_download` in python/tests/test_ranks.py.
+
+**Cost and limits.** One more exchange before the download. A temporary DTensor or other subclass on only some ranks still raises only on those.

@@ -1,11 +1,12 @@
 """Detects a download into copies of a module's tensors, which leaves the module unchanged."""
 
 import sys
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import Any
 
-from shardfold._sharding import is_distributed, select_shards
+from shardfold._sharding import Shards, is_distributed, select_shards
 from shardfold._tensors import is_instance, name_tensors
 from shardfold.errors import InvalidInputError, build_argument_error
 
@@ -68,15 +69,46 @@ def reshard_fsdp2_modules(target: Any) -> None:
                 module.reshard()
 
 
+def _is_plain_tensor(value: Any) -> bool:
+    torch = sys.modules.get("torch")
+    if not torch or type(value) is not torch.Tensor:
+        return False
+    return bool(value.layout == torch.strided and (value.is_cpu or value.is_cuda))
+
+
+def alias_tensors(target: Any) -> Any:
+    """Returns `target` with new views of its plain PyTorch tensors, to which the caller has no reference."""
+    if isinstance(target, Shards):
+        return target
+    if not isinstance(target, Mapping):
+        return target.detach() if _is_plain_tensor(target) else target
+    return {name: value.detach() if _is_plain_tensor(value) else value for name, value in target.items()}
+
+
+def may_have_temporary_copy(aliases: Any) -> bool:
+    """Returns whether no other tensor shares some storage of `aliases`, the result of `alias_tensors`."""
+    if isinstance(aliases, Shards):
+        return False
+    tensors = filter(_is_plain_tensor, name_tensors(aliases).values())
+    storages = [tensor.untyped_storage() for tensor in tensors]
+    counts = Counter(storage._cdata for storage in storages if _is_private_storage(storage))
+    # The count includes the Python object of the storage.
+    return any(sys.modules["torch"]._C._storage_Use_Count(key) <= count + 1 for key, count in counts.items())
+
+
+def _is_private_storage(storage: Any) -> bool:
+    """An array, a file or another process can own the memory of any other storage."""
+    return bool(storage.resizable() and not (storage.device.type == "cpu" and storage.is_shared()))
+
+
 def watch_storages(target: Any, names: Iterable[str]) -> dict[str, Any]:
     """Returns weak references to the memory of the PyTorch tensors among `names`."""
     shards, references = select_shards(name_tensors(target)), {}
     for name in sorted(name for name in names if is_instance(shards[name], "torch", "Tensor")):
         from torch.multiprocessing.reductions import StorageWeakRef
 
-        # An array, a file or another process can own the memory of any other storage.
         storage = shards[name].untyped_storage()
-        if storage.resizable() and not (shards[name].is_cpu and storage.is_shared()):
+        if _is_private_storage(storage):
             references[name] = StorageWeakRef(storage)  # type: ignore[no-untyped-call]
     return references
 

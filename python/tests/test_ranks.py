@@ -34,6 +34,7 @@ from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, 
 from torch.distributed.tensor.placement_types import _StridedShard
 
 import shardfold
+from shardfold._exchange import Exchange
 
 
 def distribute_state(seed, mesh_shape):
@@ -177,7 +178,6 @@ def fetch_into_copy_on_first_rank(client):
     return False
 
 
-@pytest.mark.xfail(reason="N192: the other ranks return the round", raises=AssertionError, strict=True)
 def test_every_rank_raises_if_one_has_loaded_a_temporary_copy(start_ranks):
     state = torch.nn.Linear(8, 8).state_dict()
     with shardfold.LocalCluster(state, [1], coordinators=1) as cluster:
@@ -185,9 +185,28 @@ def test_every_rank_raises_if_one_has_loaded_a_temporary_copy(start_ranks):
         first, second = wait_for_results(
             start_ranks(2, fetch_into_copy_on_first_rank, cluster.connect_site(1))
         )
-    if not first:
-        pytest.fail("rank 0 did not report the copy")
-    assert second
+    assert (first, second) == (True, True)
+
+
+def fetch_into_owned_tensors(client):
+    """Returns, for each target, whether the call ended with an exchange that a late fault could fail."""
+    steps, gather_results = [], Exchange.gather_results
+    Exchange.gather_results = lambda *arguments: steps.append(arguments[1]) or gather_results(*arguments)
+    network, has_exchanged = torch.nn.Linear(8, 8), []
+    copies = {name: tensor.clone() for name, tensor in network.state_dict().items()}
+    for get_target in (network.state_dict, lambda: dict(network.named_parameters()), lambda: copies):
+        client.fetch_into(get_target(), group=distributed.group.WORLD)
+        has_exchanged.append(steps[-1] == "the check for temporary copies")
+    assert_same_tensors(copies, network.state_dict())
+    return has_exchanged
+
+
+def test_tensors_with_an_owner_need_no_exchange_after_the_download(start_ranks):
+    state = torch.nn.Linear(8, 8).state_dict()
+    with shardfold.LocalCluster(state, [1], coordinators=1) as cluster:
+        cluster.connect_operator().publish(state)
+        results = wait_for_results(start_ranks(2, fetch_into_owned_tensors, cluster.connect_site(1)))
+    assert results == [[False] * 3] * 2
 
 
 def run_fsdp_site_loop(client, state_directory, is_interrupted):
@@ -706,16 +725,17 @@ def fetch_with_a_paused_rank(operator):
 
     def pause_rank(progress):
         if rank == 1 and progress.phase == "finished" and not pauses:
-            pauses.append(progress.phase)
             time.sleep(1)
+            paused_at = time.monotonic()
             os.kill(os.getpid(), signal.SIGSTOP)
+            pauses.append(time.monotonic() - paused_at)
 
     target, options = {} if rank else build_model(1).state_dict(), {"max_rate": None if rank else 1e5}
     try:
         operator.fetch_into(target, group=distributed.group.WORLD, progress=pause_rank, **options)
     finally:
         if rank == 0:
-            time.sleep(8)
+            time.sleep(11)
             os.kill(process_ids[1], signal.SIGCONT)
     return pauses
 
@@ -723,7 +743,9 @@ def fetch_with_a_paused_rank(operator):
 def test_rank_that_resumes_after_the_end_of_a_call_learns_its_success(operator, start_ranks):
     operator.publish(build_model(2).state_dict())
     operator = shardfold.Operator(operator.profile, connect_timeout=10)
-    assert wait_for_results(start_ranks(2, fetch_with_a_paused_rank, operator)) == [[], ["finished"]]
+    first_pauses, [pause_seconds] = wait_for_results(start_ranks(2, fetch_with_a_paused_rank, operator))
+    assert first_pauses == []
+    assert pause_seconds > 10, "the pause must exceed connect_timeout"
 
 
 def fetch_with_rank_0_paused(operator):

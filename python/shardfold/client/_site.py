@@ -25,7 +25,14 @@ from shardfold._exchange import Exchange
 from shardfold._progress import PollCallback, ProgressOption, build_timeout_check, report_progress
 from shardfold._ranks import Collective, RankArguments
 from shardfold._sharding import find_group
-from shardfold._state_dicts import check_fsdp1_copies, check_storages, reshard_fsdp2_modules, watch_storages
+from shardfold._state_dicts import (
+    alias_tensors,
+    check_fsdp1_copies,
+    check_storages,
+    may_have_temporary_copy,
+    reshard_fsdp2_modules,
+    watch_storages,
+)
 from shardfold._tensors import (
     PICKLE_SUFFIXES,
     FilePath,
@@ -369,6 +376,7 @@ class Client:
         """
         check_fsdp1_copies(target)
         reshard_fsdp2_modules(target)
+        target, final_exchange = alias_tensors(target), None
         tied, names = dict(sorted((tied or {}).items())), list(name_tensors(target))
         written_rounds: list[int] = []
         try:
@@ -376,6 +384,13 @@ class Client:
                 if collective:
                     arguments = {"round": round, "after": after, "skip_frozen": skip_frozen, "tied": tied}
                     collective.check_equal_arguments("download", lambda: encode_arguments(arguments))
+                    # An exchange after the download can fail a complete call, so it needs a likely copy.
+                    if any(
+                        collective.exchange.gather_results(
+                            "the owner check", partial(may_have_temporary_copy, target)
+                        )
+                    ):
+                        final_exchange = collective.exchange
                     if tied:
                         names = list(
                             chain(*collective.exchange.gather_results("the name exchange", names.copy))
@@ -398,7 +413,13 @@ class Client:
                 )
             storages = watch_storages(target, written_names)
             del target, collective
-            check_storages(storages)
+            if final_exchange:
+                with final_exchange.reserve_channel():
+                    final_exchange.gather_results(
+                        "the check for temporary copies", partial(check_storages, storages)
+                    )
+            else:
+                check_storages(storages)
         except BaseException as error:
             if written_rounds:
                 error.add_note(f"The target of fetch_into holds all of round {written_rounds[0]}.")
