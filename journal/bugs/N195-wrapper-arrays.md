@@ -7,13 +7,15 @@ such as a moving average, stayed the latest round, from which a resumed run cont
 
 **Cause.** The mod overwrote the message's arrays. The strategy took the argument of `configure_evaluate` for the global model, since [N158](N158-last-change-not-published.md)'s fix also without an evaluation.
 
-**Fix.** The mod adds only the arrays that a message lacks. If Flower's loop still has the round's result, other arrays are published only for an evaluation, and the result again after it.
+**Fix.** The mod adds only the arrays that a message lacks. What a wrapper passes to `configure_evaluate` is published only for an evaluation. The arrays of
+Flower's loop are published after it, and the run's result at the end of `start`.
 
-**Still open.** A wrapper that both changes the result and evaluates yet other arrays. The strategy cannot tell that from one that undoes its change for the nodes.
-`test_changed_result_is_the_latest_round_if_other_arrays_are_evaluated` is the expected failure.
+**Failed attempt.** The first fix compared the loop's arrays with the round's result, to tell a wrapper that evaluates other arrays from one that undoes its change for the
+nodes. It took the evaluated arrays for the result if a wrapper did both. The run's result is now the latest round in either case.
 
-**Test.** `test_nodes_train_from_arrays_that_a_wrapper_puts_into_their_messages` and `test_arrays_that_a_wrapper_only_evaluates_are_not_the_latest_round` in python/tests/test_flower_strategy.py.
+**Test.** `test_nodes_train_from_arrays_that_a_wrapper_puts_into_their_messages`, `test_arrays_that_a_wrapper_only_evaluates_are_not_the_latest_round` and
+`test_changed_result_is_the_latest_round_if_other_arrays_are_evaluated` in python/tests/test_flower_strategy.py.
 
 **Cost.** One more publish after such an evaluation, which usually replaces that of the next round.
 
-**A gap of the first fix**, which an independent test, by a model, found: a subclass can replace `aggregate_evaluate`. `start` now also publishes the result before it returns.
+**Still open.** A wrapper that has nodes evaluate other arrays, and calls neither the strategy's `start` nor its `aggregate_evaluate`. The strategy gets no later call.

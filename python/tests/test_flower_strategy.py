@@ -2,12 +2,13 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from copy import deepcopy
 
 import numpy as np
 import pytest
 from flwr.app import Array, ArrayRecord, Context, Error, Message, MetricRecord, RecordDict
-from flwr.serverapp.strategy import DifferentialPrivacyClientSideFixedClipping
+from flwr.serverapp.strategy import DifferentialPrivacyClientSideFixedClipping, Strategy
 from flwr.supercore.task_identity import TaskIdentity
 from safetensors.numpy import save_file
 from support import TIMEOUT_SECONDS, wait_until
@@ -335,7 +336,7 @@ def test_nodes_train_from_arrays_that_a_wrapper_puts_into_their_messages(cluster
             return messages
 
     grid = LocalGrid(cluster, lambda arrays: {"student": arrays["student"] + 1})
-    assert grid.run_strategy(build_ones("student"), 2, PerNodeArrays) == {"student": 103}
+    assert grid.run_strategy(build_ones("student"), 2, PerNodeArrays, expose_means=True) == {"student": 103}
 
 
 @pytest.mark.parametrize(("fraction_evaluate", "calls_super"), [(0.0, True), (1.0, True), (1.0, False)])
@@ -364,21 +365,170 @@ def test_arrays_that_a_wrapper_only_evaluates_are_not_the_latest_round(
     assert grid.run_strategy({}, 1) == {"student": 4}
 
 
-@pytest.mark.xfail(
-    reason="N195: the evaluated arrays are taken for the changed result", raises=AssertionError, strict=True
-)
-def test_changed_result_is_the_latest_round_if_other_arrays_are_evaluated(cluster):
-    class DoublingFedAvg(ShardfoldFedAvg):
+class DelegatingStrategy(Strategy):
+    """Like Flower's wrappers, it runs its own `start`."""
+
+    def __init__(self, inner):
+        self.inner = inner
+
+    def summary(self):
+        pass
+
+    def configure_train(self, *arguments):
+        return self.inner.configure_train(*arguments)
+
+    def aggregate_train(self, *arguments):
+        return self.inner.aggregate_train(*arguments)
+
+    def configure_evaluate(self, *arguments):
+        return self.inner.configure_evaluate(*arguments)
+
+    def aggregate_evaluate(self, *arguments):
+        return self.inner.aggregate_evaluate(*arguments)
+
+
+def build_wrapper(mixin, base, cluster, **options):
+    """`base` makes `mixin` a subclass of the strategy, or a wrapper around it."""
+    options = {"profile": cluster.operator_profile, "fraction_evaluate": 0.0} | options
+    wrapper_class = type("Wrapper", (mixin, base), {})
+    return wrapper_class(**options) if base is ShardfoldFedAvg else wrapper_class(ShardfoldFedAvg(**options))
+
+
+def shift_record(record, offset):
+    return build_record({"student": record["student"].numpy() + offset})
+
+
+@pytest.mark.parametrize("expose_means", [False, True])
+@pytest.mark.parametrize("fraction_evaluate", [0.0, 1.0])
+@pytest.mark.parametrize("base", [ShardfoldFedAvg, DelegatingStrategy])
+def test_changed_result_is_the_latest_round_if_other_arrays_are_evaluated(
+    cluster, base, fraction_evaluate, expose_means
+):
+    class ShiftedResult:
         def aggregate_train(self, server_round, replies):
             arrays, metrics = super().aggregate_train(server_round, replies)
-            return build_record({"student": 2 * arrays["student"].numpy()}), metrics
+            return shift_record(arrays, 1), metrics
 
         def configure_evaluate(self, server_round, arrays, config, grid):
-            record = build_record({"student": arrays["student"].numpy() + 5})
-            return super().configure_evaluate(server_round, record, config, grid)
+            return super().configure_evaluate(server_round, shift_record(arrays, 5), config, grid)
 
-    result = LocalGrid(cluster, lambda _: {}).run_strategy(build_ones("student"), 1, DoublingFedAvg)
-    assert cluster.connect_operator().fetch_arrays()[1]["student"].flat[0] == result["student"]
+    strategy = build_wrapper(
+        ShiftedResult, base, cluster, fraction_evaluate=fraction_evaluate, expose_means=expose_means
+    )
+    result = strategy.start(ReadingGrid(cluster), build_record(build_ones("student")), 1)
+    assert result.arrays["student"].numpy().flat[0] == 3
+    assert cluster.connect_site(1).fetch_arrays()[1]["student"].flat[0] == 3
+
+
+@pytest.mark.xfail(reason="N195: no call follows the last evaluation", raises=AssertionError, strict=True)
+def test_result_is_the_latest_round_if_a_wrapper_aggregates_its_evaluation_itself(cluster):
+    class OwnEvaluation:
+        def configure_evaluate(self, server_round, arrays, config, grid):
+            return super().configure_evaluate(server_round, shift_record(arrays, 5), config, grid)
+
+        def aggregate_evaluate(self, server_round, replies):
+            return None
+
+    strategy = build_wrapper(OwnEvaluation, DelegatingStrategy, cluster, fraction_evaluate=1.0)
+    strategy.start(ReadingGrid(cluster), build_record(build_ones("student")), 1)
+    assert cluster.connect_site(1).fetch_arrays()[1]["student"].flat[0] == 2
+
+
+class ReadingGrid(LocalGrid):
+    """Its nodes add 1. `read_rounds` adds the first value of each round that a site can read to `values`."""
+
+    def __init__(self, cluster):
+        super().__init__(cluster, lambda arrays: {"student": arrays["student"] + 1})
+        self.values = set()
+
+    def train_model(self, message, context):
+        self.read_rounds()
+        if message.metadata.message_type != "evaluate":
+            return super().train_model(message, context)
+        return Message(RecordDict({"metrics": MetricRecord({"num-examples": 1})}), reply_to=message)
+
+    def read_rounds(self, *_arguments):
+        site = self.cluster.connect_site(1)
+        for summary in site.list_rounds():
+            with suppress(shardfold.ShardfoldError):
+                self.values.add(float(site.fetch_arrays(summary["round"])[1]["student"].flat[0]))
+
+    def run_and_read(self, strategy):
+        strategy.start(self, build_record(build_ones("student")), 2, evaluate_fn=self.read_rounds)
+        self.read_rounds()
+        return self.values
+
+
+class NoisyResult:
+    def aggregate_train(self, server_round, replies):
+        arrays, metrics = super().aggregate_train(server_round, replies)
+        self.grid.read_rounds()
+        return shift_record(arrays, 0.25), metrics
+
+
+class NoisyArgument:
+    def configure_train(self, server_round, arrays, config, grid):
+        return super().configure_train(server_round, shift_record(arrays, 0.25), config, grid)
+
+
+class NoisyArgumentInPlace:
+    def configure_train(self, server_round, arrays, config, grid):
+        if server_round > 1:
+            arrays["student"] = shift_record(arrays, 0.25)["student"]
+        return super().configure_train(server_round, arrays, config, grid)
+
+
+class NoisyMessages:
+    def configure_train(self, server_round, arrays, config, grid):
+        messages = super().configure_train(server_round, arrays, config, grid)
+        for message in messages if server_round >= self.first_round else []:
+            message.content["arrays"] = shift_record(arrays, 0.25)
+        return messages
+
+
+class NoChange:
+    def aggregate_train(self, server_round, replies):
+        return super().aggregate_train(server_round, replies)
+
+
+@pytest.mark.parametrize("base", [ShardfoldFedAvg, DelegatingStrategy])
+@pytest.mark.parametrize(
+    ("mixin", "fraction_evaluate", "expected"),
+    [
+        (NoisyResult, 0.0, {1, 2.25, 3.5}),
+        (NoisyResult, 1.0, {1, 2.25, 3.5}),
+        (NoisyArgument, 0.0, {1.25, 2.5}),
+        (NoisyArgumentInPlace, 0.0, {1, 2.25}),
+        (NoChange, 0.0, {1, 2, 3}),
+    ],
+)
+def test_sites_read_only_what_a_wrapper_passes_on(cluster, base, mixin, fraction_evaluate, expected):
+    strategy = build_wrapper(mixin, base, cluster, fraction_evaluate=fraction_evaluate)
+    strategy.grid = ReadingGrid(cluster)
+    assert strategy.grid.run_and_read(strategy) == expected
+
+
+@pytest.mark.parametrize("first_round", [1, 2])
+def test_wrapper_that_replaces_the_mean_in_messages_is_refused(cluster, first_round):
+    strategy, grid = build_wrapper(NoisyMessages, DelegatingStrategy, cluster), ReadingGrid(cluster)
+    strategy.first_round = first_round
+    with pytest.raises(shardfold.InvalidInputError, match=r"replaces arrays.*expose_means=True"):
+        grid.run_and_read(strategy)
+    grid.read_rounds()
+    assert grid.values == {1}
+
+
+@pytest.mark.parametrize(
+    ("strategy_class", "options"), [(ShardfoldFedAdam, {}), (ShardfoldFedAvg, {"fetch_results": False})]
+)
+def test_wrapper_whose_means_cannot_be_hidden_needs_expose_means(cluster, strategy_class, options):
+    inner = strategy_class(profile=cluster.operator_profile, fraction_evaluate=0.0, **options)
+    with pytest.raises(shardfold.InvalidInputError, match="expose_means=True"):
+        ReadingGrid(cluster).run_and_read(DelegatingStrategy(inner))
+    assert cluster.connect_operator().list_rounds() == []
+    inner.expose_means = True
+    assert len(ReadingGrid(cluster).run_and_read(DelegatingStrategy(inner))) == 3
+    assert len(cluster.connect_operator().list_rounds()) == 3
 
 
 def test_arrays_that_a_wrapper_keeps_to_itself_are_not_published(cluster):
@@ -419,7 +569,7 @@ def test_changed_result_does_not_reset_the_optimizer_state(cluster):
 
     grid = LocalGrid(cluster, lambda arrays: {"student": arrays["student"] + 1})
     with pytest.raises(shardfold.InvalidInputError, match="optimizer's state"):
-        grid.run_strategy(build_ones("student"), 2, ResettingAdam)
+        grid.run_strategy(build_ones("student"), 2, ResettingAdam, expose_means=True)
 
 
 def test_node_with_an_operator_profile_is_left_out(cluster):

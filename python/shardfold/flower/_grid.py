@@ -9,8 +9,10 @@ from flwr.serverapp import Grid
 
 
 @contextmanager
-def observe_grid(grid: Grid, on_poll: Callable[[set[int]], None]) -> Iterator[None]:
-    """Calls `on_poll` with the nodes that are still awaited, after each poll of `grid` for replies.
+def observe_grid(
+    grid: Grid, on_push: Callable[[list[Message]], None], on_poll: Callable[[set[int]], None]
+) -> Iterator[None]:
+    """Calls `on_push` before messages are sent, and `on_poll` with the awaited nodes after each poll.
 
     It replaces methods of `grid` itself, because a wrapper strategy polls the object that its caller gave it.
     """
@@ -19,6 +21,7 @@ def observe_grid(grid: Grid, on_poll: Callable[[set[int]], None]) -> Iterator[No
 
     def push_messages(messages: Iterable[Message]) -> list[str]:
         messages = list(messages)
+        on_push(messages)
         message_ids = list(push(messages))
         nodes = [message.metadata.dst_node_id for message in messages]
         node_by_message.update(zip(message_ids, nodes, strict=True))

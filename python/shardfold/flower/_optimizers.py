@@ -44,7 +44,7 @@ class ShardfoldFedAdam(ShardfoldFedAvg):
 
         It follows the state on the cluster, which outlives a run, and not `server_round`.
         """
-        step = self._waiting_operator._call("count_adam_steps", round=self._base) + 1
+        step = 1 + (self._waiting_operator._call("count_adam_steps", round=self._base) if self._base else 0)
         correction = math.sqrt(1 - self.beta_2 ** (step + 1)) / (1 - self.beta_1 ** (step + 1))
         return Optimizer(
             "adam",

@@ -68,6 +68,23 @@ def view_record(
     return arrays
 
 
+def collect_data(record: Mapping[str, Array]) -> dict[str, bytes]:
+    return {name: array.data for name, array in record.items()}
+
+
+def convert_record(record: ArrayRecord | None, template: Mapping[str, Array]) -> ArrayRecord | None:
+    """Returns `record` with the names and dtypes of `template`, or None if it lacks a name or a shape."""
+    if not record or not template or any(name not in record for name in template):
+        return None
+    if any(tuple(record[name].shape) != tuple(array.shape) for name, array in template.items()):
+        return None
+    converted = ArrayRecord()
+    for name, array in template.items():
+        is_cast = record[name].dtype != array.dtype
+        converted[name] = Array(_view_array(record[name]).astype(array.dtype)) if is_cast else record[name]
+    return converted
+
+
 def find_stored_names(
     record: ArrayRecord, model: ModelDescription, tied: Mapping[str, str]
 ) -> dict[str, str]:

@@ -3,6 +3,7 @@
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack, suppress
+from copy import copy
 from logging import INFO, WARNING
 from typing import Any, cast
 
@@ -17,11 +18,14 @@ from shardfold._ties import check_ties, index_specs
 from shardfold.client import Operator
 from shardfold.errors import AbortedError, ShardfoldError, build_argument_error
 from shardfold.flower._grid import observe_grid
+from shardfold.flower._mean_privacy import MeanPrivacy, build_exposure_error, build_message_error
 from shardfold.flower._records import (
     ORDER_KEY,
     OUTAGE_TIMEOUT,
     RECORD_KEY,
     build_resumed_names,
+    collect_data,
+    convert_record,
     encode_stored_names,
     fetch_record,
     find_stored_names,
@@ -29,7 +33,7 @@ from shardfold.flower._records import (
     read_stored_names,
     view_record,
 )
-from shardfold.flower._wrappers import find_run_arrays, inspect_callers
+from shardfold.flower._wrappers import RunSettings, inspect_callers
 from shardfold.optimizer import Optimizer
 from shardfold.views import ModelDescription, RoundView
 
@@ -64,6 +68,9 @@ class ShardfoldFedAvg(FedAvg):
     committed to the cluster's record of it. `tied` maps the name of each copy of a tied tensor to the name
     that the cluster's model stores, unless the model's metadata does. `array_names` are the names of the
     arrays in the app's order, for a run with empty initial arrays.
+
+    A wrapper or subclass may add noise to a mean, so sites can then read only the arrays that it passes on,
+    which costs one publish in each round. `expose_means=True` declares that it adds none.
     """
 
     def __init__(
@@ -74,6 +81,7 @@ class ShardfoldFedAvg(FedAvg):
         fetch_results: bool = True,
         tied: Mapping[str, str] | None = None,
         array_names: Sequence[str] | None = None,
+        expose_means: bool = False,
         **options: Any,
     ) -> None:
         super().__init__(*arguments, **options)
@@ -82,6 +90,7 @@ class ShardfoldFedAvg(FedAvg):
         self._waiting_operator = Operator(profile, connect_timeout=OUTAGE_TIMEOUT)
         self.min_sites = min_sites
         self.fetch_results = fetch_results
+        self.expose_means = expose_means
         self.tied = dict(tied or {})
         self.array_names = None if array_names is None else list(array_names)
         self.rounds: dict[int, RoundView] = {}
@@ -93,7 +102,7 @@ class ShardfoldFedAvg(FedAvg):
         weakref.finalize(self, self._round_cleanup.close)
         # The committed round that holds the global model, and that model as the ServerApp last saw it.
         self._base: int | None = None
-        self._base_data: dict[str, bytes] = {}
+        self._base_arrays: dict[str, Array] = {}
         self._stored_names: dict[str, str] = {}
         self._declared_ties: dict[str, str] = {}
         self._is_order_presumed = False
@@ -101,8 +110,10 @@ class ShardfoldFedAvg(FedAvg):
         self._adds_noise = False
         # The frozen arrays of the last mean, before a wrapper added noise to them.
         self._frozen_arrays: dict[str, Array] = {}
-        # The global model, while the latest round has other arrays that a wrapper evaluates.
-        self._superseded_arrays: ArrayRecord | None = None
+        # Set under a wrapper or subclass whose effect on the mean is unknown.
+        self._privacy: MeanPrivacy | None = None
+        # The run, while the latest round may have other arrays that a wrapper evaluates.
+        self._evaluated_run: RunSettings | None = None
 
     def start(self, *arguments: Any, **options: Any) -> Result:
         """Runs `FedAvg.start`. `timeout` is each round's cutoff, and its deadline is twice that.
@@ -111,7 +122,7 @@ class ShardfoldFedAvg(FedAvg):
         """
         with self._round_cleanup:
             result = super().start(*arguments, **options)
-            self._publish_superseded_arrays()  # A subclass may have replaced `aggregate_evaluate`.
+            self._publish_result(result.arrays, is_final=True)
             return result
 
     def build_optimizer(self, server_round: int) -> Optimizer | None:
@@ -129,22 +140,21 @@ class ShardfoldFedAvg(FedAvg):
 
     def _set_base(self, round: int, arrays: ArrayRecord) -> None:
         self._base = round
-        self._base_data = {name: array.data for name, array in arrays.items()}
-
-    def _has_base_values(self, arrays: ArrayRecord) -> bool:
-        return self._base_data == {name: array.data for name, array in arrays.items()}
+        self._base_arrays = {name: copy(array) for name, array in arrays.items()}
 
     def _publish_if_changed(self, arrays: ArrayRecord) -> int:
         """Returns the committed round that holds `arrays`."""
-        if self._base is not None and self._has_base_values(arrays):
-            view = self._waiting_operator.get_round(self._base)
-            if not view["is_deleted"] and not view["is_hidden_from_sites"] and self._base != self._open_round:
-                return self._base
-        elif self._base is not None and _has_moments(self._waiting_operator.get_round(self._base)):
+        view = None if self._base is None else self._waiting_operator.get_round(self._base)
+        if view and collect_data(arrays) == collect_data(self._base_arrays):
+            if is_downloadable(view) and self._base != self._open_round:
+                return view["round"]
+        elif view and _has_moments(view):
             raise build_argument_error(
                 f"a wrapper changed the result of round {self._base}, and publishing that would discard the "
                 "optimizer's state; use ShardfoldFedAvg, or make the change in the ClientApp"
             )
+        if self._privacy:
+            self._privacy.check_publication(arrays)
         if not arrays:
             self._wait_for_live_round()
         model = self._waiting_operator.describe_model()
@@ -166,7 +176,41 @@ class ShardfoldFedAvg(FedAvg):
                 self._select_names(self.array_names, model)
             base = self._find_latest_visible_round()
         self._set_base(base, arrays)
+        if self._privacy and view and view["is_hidden_from_sites"]:
+            _end_round(self._waiting_operator, view["round"], is_hidden=True)
         return base
+
+    def _publish_result(self, arrays: ArrayRecord | None, is_final: bool) -> None:
+        """Makes the run's global `arrays` the latest round, unless a wrapper may yet add noise to them."""
+        privacy, result = self._privacy, convert_record(arrays, self._base_arrays)
+        if self._base is None or arrays is None or result is None:
+            return
+        if not privacy:
+            # A wrapper that adds or casts arrays undoes that before the next round.
+            if collect_data(result) == collect_data(arrays):
+                self._publish_if_changed(result)
+            return
+        privacy.result_data = collect_data(result)
+        if privacy.is_result_private():
+            if is_final:
+                log(WARNING, "The result is not published: a wrapper changes the arrays for the nodes")
+        elif is_final or not privacy.is_mean(result):
+            self._publish_if_changed(result)
+
+    def _check_messages(self, messages: list[Message]) -> None:
+        """A wrapper that begins to replace arrays in a later round has had the mean published."""
+        if privacy := self._privacy:
+            privacy.record_messages(messages, self.arrayrecord_key, set(self._stored_names))
+            if self._base and privacy.are_messages_changed and privacy.is_mean(self._base_arrays):
+                self._waiting_operator.hide_round(self._base)
+                raise build_message_error()
+
+    def _is_wrapped(self, run: RunSettings) -> bool:
+        """Returns whether any code but Flower's loop and this package's handles the arrays of a run."""
+        return run.outer_strategy is not self or any(
+            getattr(getattr(self, name), "__func__", None) is not getattr(ShardfoldFedAvg, name)
+            for name in ("configure_train", "aggregate_train", "configure_evaluate")
+        )
 
     def _wait_for_live_round(self) -> None:
         """The round of a killed ServerApp can still commit, and is then the one to continue."""
@@ -275,19 +319,28 @@ class ShardfoldFedAvg(FedAvg):
     ) -> Iterable[Message]:
         """Publishes `arrays` unless the cluster has them, and opens a round for the sampled nodes' sites."""
         if server_round == 1:
-            self._base = None
+            self._base = self._privacy = None
         self._finish_round(arrays)
-        timeout_seconds, adds_noise = inspect_callers()
-        if adds_noise and not self.fetch_results:
+        run = inspect_callers()
+        if run.adds_noise and not self.fetch_results:
             raise build_argument_error("fetch_results=False leaves the wrapper no mean to add noise to")
-        self._adds_noise = adds_noise
+        self._adds_noise = run.adds_noise
         if server_round == 1:
             self.operator.get_status()  # Fails after the default timeout if the cluster is unreachable.
-        if adds_noise and self.build_optimizer(server_round):
+        if run.adds_noise and self.build_optimizer(server_round):
             raise build_argument_error("the wrapper's noise is calibrated for a mean, not an optimizer step")
+        if not run.adds_noise and not self.expose_means and self._is_wrapped(run):
+            if not self.fetch_results:
+                raise build_exposure_error("with fetch_results=False, sites must read each round")
+            if self.build_optimizer(server_round):
+                raise build_exposure_error("with a server optimizer, sites must read each round")
+            self._privacy = self._privacy or MeanPrivacy()
+            self._privacy.record_argument(arrays, run.arrays)
         messages = list(super().configure_train(server_round, ArrayRecord(), config, grid))
         contents = {message.metadata.dst_node_id: message.content for message in messages}
-        return self._start_round(server_round, arrays, contents, grid, timeout_seconds) if messages else []
+        if not messages:
+            return []
+        return self._start_round(server_round, arrays, contents, grid, run.timeout_seconds)
 
     def _start_round(
         self,
@@ -330,8 +383,10 @@ class ShardfoldFedAvg(FedAvg):
         self._open_round = round
         self._round_cleanup.callback(setattr, self, "_open_round", None)
         self._round_cleanup.callback(_end_round, self.operator, round, self._adds_noise)
-        self._round_cleanup.enter_context(observe_grid(grid, self._cut_off_when_decided))
-        if self._adds_noise:
+        self._round_cleanup.enter_context(
+            observe_grid(grid, self._check_messages, self._cut_off_when_decided)
+        )
+        if self._adds_noise or self._privacy:
             self._waiting_operator.hide_round(round)
         for message in message_by_site.values():
             message.content[RECORD_KEY] = settings
@@ -377,6 +432,8 @@ class ShardfoldFedAvg(FedAvg):
         self.rounds[server_round] = view
         log(INFO, "shardfold round %d committed with %d sites", view["round"], len(view["accepted"]))
         self._set_base(view["round"], arrays)
+        if self._privacy:
+            self._privacy.mean_data = collect_data(arrays)
         accepted_sites = set(view["accepted"])
         contents = [
             reply.content
@@ -390,22 +447,13 @@ class ShardfoldFedAvg(FedAvg):
     ) -> Iterable[Message]:
         """Tells the sampled nodes which round to fetch."""
         self._finish_round(arrays)
-        run_arrays = find_run_arrays()
-        is_evaluation_only = bool(
-            self._base is not None
-            and run_arrays
-            and self._has_base_values(run_arrays)
-            and not self._has_base_values(arrays)
-        )
-        # A wrapper may have changed the last round's result, which no later call publishes.
-        # One that adds or casts arrays undoes that before the next round.
-        sizes = {name: len(array.data) for name, array in arrays.items()}
-        base_sizes = {name: len(data) for name, data in self._base_data.items()}
-        if self._base is not None and sizes == base_sizes and not is_evaluation_only:
-            self._publish_if_changed(arrays)
+        run = inspect_callers()
+        run = run._replace(arrays=arrays) if run.arrays is None else run
         messages = list(super().configure_evaluate(server_round, ArrayRecord(), config, grid))
-        self._superseded_arrays = run_arrays if messages and is_evaluation_only else None
-        if messages:
+        self._evaluated_run = run if messages else None
+        if not messages:
+            self._publish_result(run.arrays, run.is_last_round)
+        else:
             settings = self._build_settings(arrays)
             if self._is_order_presumed and not has_evident_order(self._stored_names):
                 if self.fraction_train == 0:
@@ -418,10 +466,7 @@ class ShardfoldFedAvg(FedAvg):
 
     def aggregate_evaluate(self, server_round: int, replies: Iterable[Message]) -> MetricRecord | None:
         """Makes the global model the latest round again, if the nodes have evaluated other arrays."""
-        self._publish_superseded_arrays()
+        run, self._evaluated_run = self._evaluated_run, None
+        if run:
+            self._publish_result(run.arrays, run.is_last_round)
         return super().aggregate_evaluate(server_round, replies)
-
-    def _publish_superseded_arrays(self) -> None:
-        arrays, self._superseded_arrays = self._superseded_arrays, None
-        if arrays:
-            self._publish_if_changed(arrays)

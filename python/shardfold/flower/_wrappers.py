@@ -27,12 +27,18 @@ class RunSettings(NamedTuple):
     timeout_seconds: float
     """The `timeout` of the `start` that is running."""
     adds_noise: bool
-    """Whether a wrapper adds noise to the mean, which sites must then not read."""
+    """Whether one of Flower's wrappers adds noise to the mean. Any other wrapper may do so too."""
+    outer_strategy: object
+    """The strategy whose `start` is running, or None under a loop that is not Flower's."""
+    arrays: ArrayRecord | None
+    """The global arrays of that `start`, whatever a wrapper passes on."""
+    is_last_round: bool
+    """False if that is unknown."""
 
 
 def inspect_callers() -> RunSettings:
     """Raises `InvalidInputError` under a wrapper that needs the sites' updates in the ServerApp."""
-    timeout_seconds, adds_noise = DEFAULT_TIMEOUT_SECONDS, False
+    adds_noise, start_locals = False, None
     for frame, _ in traceback.walk_stack(inspect.currentframe()):
         caller = frame.f_locals.get("self")
         if isinstance(caller, SERVER_SIDE_CLIPPING):
@@ -41,14 +47,11 @@ def inspect_callers() -> RunSettings:
                 "receives; use a DifferentialPrivacyClientSide wrapper and its clipping mod"
             )
         adds_noise |= isinstance(caller, CLIENT_SIDE_CLIPPING)
-        if frame.f_code is strategy.Strategy.start.__code__:
-            timeout_seconds = frame.f_locals["timeout"]
-    return RunSettings(timeout_seconds, adds_noise)
-
-
-def find_run_arrays() -> ArrayRecord | None:
-    """Returns the global arrays of the `start` that is running, whatever a wrapper passes on."""
-    for frame, _ in traceback.walk_stack(inspect.currentframe()):
-        if frame.f_code is strategy.Strategy.start.__code__:
-            return frame.f_locals.get("arrays")
-    return None
+        if start_locals is None and frame.f_code is strategy.Strategy.start.__code__:
+            start_locals = frame.f_locals
+    if start_locals is None:
+        return RunSettings(DEFAULT_TIMEOUT_SECONDS, adds_noise, None, None, False)
+    is_last_round = start_locals.get("current_round") == start_locals["num_rounds"]
+    return RunSettings(
+        start_locals["timeout"], adds_noise, start_locals["self"], start_locals.get("arrays"), is_last_round
+    )
