@@ -27,7 +27,9 @@ fn is_outcome_request_of_accepted_site(state: &ClusterState, identity: &Identity
     let id = match *request {
         Request::PollSite { round, .. } => round,
         // After a new admission, the accepted offer may be from a later certificate.
-        Request::Offer { round, .. } | Request::GetModel { round: Some(round), .. } if !is_known(state, identity) => round,
+        Request::Offer { round, .. } | Request::GetModel { round: Some(round), .. } if !is_known(state, identity) => {
+            round
+        }
         _ => return false,
     };
     state.get_round(id).is_ok_and(|round| round.shape.kind == RoundKind::Average && round.is_accepted_or_aborted(*site))
