@@ -7,7 +7,13 @@ import numpy as np
 import pytest
 from safetensors.numpy import load, save_file
 
-from tests.support.command import DEFAULT_TIMEOUT_SECONDS, EXIT_REFUSED, EXIT_USAGE, wait_until
+from tests.support.command import (
+    DEFAULT_TIMEOUT_SECONDS,
+    EXIT_REFUSED,
+    EXIT_UNAVAILABLE,
+    EXIT_USAGE,
+    wait_until,
+)
 from tests.support.object_store import BUCKET
 from tests.support.reference import assert_same_tensors, generate_vector
 from tests.test_archive import create_cluster, proxy, store  # noqa: F401
@@ -71,19 +77,59 @@ def test_object_that_appears_during_the_upload_is_not_replaced(
     assert_same_tensors(load(store.read_object(key)), {"weight": 2 * VECTOR})
 
 
-@pytest.mark.parametrize(("status", "code"), [(501, "NotImplemented"), (400, "InvalidRequest")])
-def test_store_without_conditional_writes_gets_the_object(publish_model, store, proxy, status, code):
-    def refuse_condition(request):
+@pytest.mark.parametrize(
+    ("kind", "status", "code"),
+    [
+        ("probe", 200, "Ignored"),
+        ("probe", 501, "NotImplemented"),
+        ("completion", 501, "NotImplemented"),
+        ("completion", 400, "InvalidRequest"),
+    ],
+)
+def test_store_without_conditional_writes_needs_overwrite(publish_model, store, proxy, kind, status, code):
+    def answer_condition(request):
         if "If-None-Match" in request.headers:
             request.send_failure(status, code)
         else:
             request.send_reply(*request.forward_request())
 
+    cluster, prefix = publish_model({"weight": VECTOR}), f"{kind}-{code}"
+    cluster.environment["AWS_ENDPOINT_URL_S3"], url = proxy.endpoint, f"s3://{BUCKET}/{prefix}"
+    proxy.faults[kind] = [answer_condition] * 1000
+    for options in ([], ["--follow"]):
+        cluster.run_command("archive", url, *options).expect_error(
+            EXIT_REFUSED, "If-None-Match", "--overwrite"
+        )
+    assert store.read_object(f"{prefix}/round-1.safetensors") is None
+    cluster.run_command("archive", url, "--overwrite").expect_success()
+    assert_same_tensors(load(store.read_object(f"{prefix}/round-1.safetensors")), {"weight": VECTOR})
+    assert not cluster.run_command("archive", url).expect_success()["written"]
+
+
+def test_concurrent_commands_pass_the_check_of_the_store_and_leave_no_probe(publish_model, store):
+    cluster = publish_model({"weight": VECTOR})
+    urls = [f"s3://{BUCKET}/probed/{index}.safetensors" for index in range(6)]
+    for command in [cluster.start_command("archive", url) for url in urls]:
+        command.wait_for_exit().expect_success()
+    assert store.read_object("probed/.shardfold-probe") is None
+
+
+def test_credentials_for_only_the_archived_key_suffice(publish_model, proxy):
     cluster = publish_model({"weight": VECTOR})
     cluster.environment["AWS_ENDPOINT_URL_S3"] = proxy.endpoint
-    proxy.faults["completion"] = [refuse_condition] * 1000
-    cluster.run_command("archive", f"s3://{BUCKET}/{code}.safetensors").expect_success()
-    assert_same_tensors(load(store.read_object(f"{code}.safetensors")), {"weight": VECTOR})
+    proxy.faults["probe"] = [lambda request: request.send_failure(403, "AccessDenied")] * 1000
+    assert cluster.run_command("archive", f"s3://{BUCKET}/only.safetensors").expect_success()["written"]
+
+
+def test_upload_is_repeated_after_a_conflicting_request(publish_model, store, proxy):
+    cluster = publish_model({"weight": VECTOR})
+    cluster.environment["AWS_ENDPOINT_URL_S3"] = proxy.endpoint
+    proxy.faults["completion"] = [lambda request: request.send_failure(409, "ConditionalRequestConflict")] * 6
+    url = f"s3://{BUCKET}/repeated.safetensors"
+    cluster.run_command("archive", url).expect_error(EXIT_UNAVAILABLE, "409")
+    cluster.run_command("archive", url).expect_success()
+    assert proxy.upload_count == 7
+    assert_same_tensors(load(store.read_object("repeated.safetensors")), {"weight": VECTOR})
 
 
 def test_model_of_many_small_slices_is_archived(publish_model, store):

@@ -43,7 +43,10 @@ def test_one_upload_outlasts_each_transient_failure(create_proxied_cluster, prox
         lambda request: request.send_failure(404, "NoSuchUpload"),
     ]
     cluster.run_command("archive", f"s3://{BUCKET}/transient.safetensors").expect_success()
-    assert (proxy.upload_count, proxy.faults) == (1, {"creation": [], "part": [], "completion": []})
+    assert (proxy.upload_count, proxy.faults) == (
+        1,
+        {"probe": [], "creation": [], "part": [], "completion": []},
+    )
     check_object(cluster, store, "transient.safetensors", workload)
 
 

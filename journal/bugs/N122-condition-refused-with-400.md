@@ -11,3 +11,5 @@
 **Test.** `test_store_without_conditional_writes_gets_the_object` in tests/test_archive_identity.py.
 
 **Cost.** One more request before such an error is reported.
+
+**Since 0.7.0** such a store [needs `--overwrite`](N60-concurrent-archives.md), and the test is `test_store_without_conditional_writes_needs_overwrite`.

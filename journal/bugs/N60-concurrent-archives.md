@@ -6,14 +6,18 @@
 
 **Cause.** The object was checked only before the upload.
 
-**Fix.** It is checked again before the completion, which also has `If-None-Match: *`. A store that answers 501 gets the request without
-that header.
+**Fix.** It is checked again before the completion, which also has `If-None-Match: *`. A store that refuses that header, with 501 or 400, is refused unless
+`--overwrite` is given. So is one that ignores it: each command writes an empty probe object until the store answers 412. After a 409, the whole upload is
+repeated, as Amazon's reference for `CompleteMultipartUpload` requires.
 
-A test of this fix, by a model, found that the loser's optimizer state stayed beside a winner without state. The loser now deletes it.
+A test of the first fix, by a model, found that the loser's optimizer state stayed beside a winner without state. The loser now deletes it.
 
-**Test.** `test_object_that_appears_during_the_upload_is_not_replaced` in tests/test_archive_identity.py, which fails with 0.4.0, and
-`test_archive_that_loses_a_race_leaves_no_state` in tests/test_archive_state.py.
+**Rejected.** Repeating the completion without the header, as 0.5.0 and 0.6.0 did, leaves the interval after the last check unprotected. Aborting the key's other
+uploads before that check would close it on any store, but two followers would abort each other, and it needs another permission. A random probe key would leave
+one object for each command whose credentials cannot delete it.
 
-**Cost.** One more request. On a store without conditional writes, the time between the last check and the completion stays unprotected.
+**Test.** `test_object_that_appears_during_the_upload_is_not_replaced`, `test_store_without_conditional_writes_needs_overwrite` and
+`test_upload_is_repeated_after_a_conflicting_request` in tests/test_archive_identity.py, and `test_archive_that_loses_a_race_leaves_no_state` in tests/test_archive_state.py.
 
-**Open.** Such a store has no request that could close that interval. The expected failure is in tests/known_issues/test_concurrent_commands.py.
+**Cost and limits.** Three small requests for each command that writes. A store that ignores the header is not detected if it does so only for a completion, or if
+the credentials cannot write the probe. The check before the completion remains for those.

@@ -11,16 +11,16 @@ from urllib.parse import urlsplit
 
 
 class StoreProxy(ThreadingHTTPServer):
-    """Like a bucket with Object Lock, it refuses a part without a checksum.
+    """Like a bucket with Object Lock, it refuses a PUT without a checksum.
 
-    `faults` has, for "creation", "part" and "completion", the functions that answer the next such requests.
+    `faults` has, for each kind of write, the functions that answer the next such requests.
     """
 
     def __init__(self, store_endpoint):
         super().__init__(("127.0.0.1", 0), _Request)
         self.store_address = urlsplit(store_endpoint).netloc
         self.endpoint = f"http://127.0.0.1:{self.server_port}"
-        self.faults = {"creation": [], "part": [], "completion": []}
+        self.faults = {"probe": [], "creation": [], "part": [], "completion": []}
         self.is_down = False
         self.removed_headers = {"transfer-encoding"}
         self.expired_key = None
@@ -36,14 +36,14 @@ class _Request(BaseHTTPRequestHandler):
     def answer_request(self):
         self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         kind = {"PUT": "part", "POST": "completion"}.get(self.command) if "uploadId=" in self.path else None
-        kind = kind or ("creation" if self.command == "POST" else None)
+        kind = kind or {"PUT": "probe", "POST": "creation"}.get(self.command)
         checksum = base64.b64encode(hashlib.md5(self.body).digest()).decode()
         with contextlib.suppress(ConnectionError):
             if self.server.is_down:
                 self.send_failure(503, "ServiceUnavailable")
             elif self.server.expired_key and f"Credential={self.server.expired_key}" in self.path:
                 self.send_failure(400, "ExpiredToken")
-            elif kind == "part" and self.headers["Content-MD5"] != checksum:
+            elif self.command == "PUT" and self.headers["Content-MD5"] != checksum:
                 self.send_failure(400, "InvalidRequest")
             elif faults := self.server.faults.get(kind):
                 faults.pop(0)(self)

@@ -9,7 +9,7 @@ use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, StreamBody};
 pub use hyper::body::Bytes;
 use hyper::body::{Frame, Incoming};
-pub use hyper::{Method, Request, Response};
+pub use hyper::{Method, Request, Response, StatusCode};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -48,7 +48,7 @@ struct ErrorDocument {
     code: String,
 }
 
-fn build_status_error(status: hyper::StatusCode, text: &str) -> Error {
+fn build_status_error(status: StatusCode, text: &str) -> Error {
     let is_transient = quick_xml::de::from_str(text)
         .is_ok_and(|document: ErrorDocument| TRANSIENT_ERROR_CODES.contains(&document.code.as_str()));
     let code = match status.as_u16() {
@@ -61,11 +61,15 @@ fn build_status_error(status: hyper::StatusCode, text: &str) -> Error {
     Error::new(code, format!("the object store answered {status} {text:.QUOTED_CHARACTER_COUNT$}").trim_end())
 }
 
+/// Returns whether `error` is from a response with `status`.
+pub fn has_status(error: &Error, status: StatusCode) -> bool {
+    error.message.contains(&format!("answered {status}"))
+}
+
 /// Returns whether `error` is from a status with which stores refuse a header that they do not support.
 pub fn may_be_unsupported_header(error: &Error) -> bool {
-    let has_status = |status: hyper::StatusCode| error.message.contains(&format!("answered {status}"));
-    has_status(hyper::StatusCode::NOT_IMPLEMENTED)
-        || has_status(hyper::StatusCode::BAD_REQUEST) && !error.code.is_retryable()
+    has_status(error, StatusCode::NOT_IMPLEMENTED)
+        || has_status(error, StatusCode::BAD_REQUEST) && !error.code.is_retryable()
 }
 
 /// The message has no URL, because a presigned one is a secret.
@@ -118,7 +122,7 @@ impl StoreClient {
         text: String,
     ) -> Result<StoreResponse> {
         let length = text.len().to_string();
-        let length_header = (method == Method::POST).then_some(("content-length", length.as_str()));
+        let length_header = matches!(method, Method::POST | Method::PUT).then_some(("content-length", length.as_str()));
         let body = Full::from(text).map_err(|never| match never {}).boxed_unsync();
         limit_stall(self.send_request(method, url, &[headers, length_header.as_slice()].concat(), body)).await?
     }

@@ -27,6 +27,7 @@ use shardfold_core::protocol::control::{READER_PIN_MS, Request, Response, RoundS
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::{Download, Endpoint, SliceLocation};
 use shardfold_core::settings::NodeSpec;
+use shardfold_transport::object_store::{StatusCode, has_status};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::import::{open_state, prepare_import};
@@ -39,6 +40,7 @@ use crate::client::{Client, MAX_DATA_MESSAGE_BYTES, expect_response};
 use crate::fetch::{RoundResult, get_key};
 
 const PARTS_PER_AGGREGATOR: usize = 8;
+const MAX_UPLOAD_COUNT: usize = 4;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(READER_PIN_MS / 10);
 
@@ -124,6 +126,15 @@ impl Client {
         expect_response!(response, Response::Round(view) => view.round)
     }
 
+    /// Returns whether `result` is hidden from sites, and then releases it. Sites may be able to read an archive.
+    pub async fn skip_hidden_result(&self, result: &RoundResult) -> Result<bool> {
+        let is_hidden = self.get_round(result.round).await?.is_hidden_from_sites;
+        if is_hidden {
+            self.release_download(result.round, result.reader, None).await;
+        }
+        Ok(is_hidden)
+    }
+
     /// Writes `result` to `object`, which appears only when whole and verified, and after the object for its optimizer
     /// state. Returns false if both were there already.
     ///
@@ -134,7 +145,17 @@ impl Client {
         object: &StoredObject,
         should_overwrite: bool,
     ) -> Result<bool> {
-        let outcome = self.write_objects(result, object, should_overwrite).await;
+        let mut attempts = 1..MAX_UPLOAD_COUNT;
+        let outcome = loop {
+            match self.write_objects(result, object, should_overwrite).await {
+                // After a concurrent write or deletion of the key, S3 requires a new upload of every part.
+                Err(error) if has_status(&error, StatusCode::CONFLICT) => match attempts.next() {
+                    Some(_) => tracing::debug!("repeating the upload: {error}"),
+                    None => break Err(Error::new(ErrorCode::Unavailable, error.message)),
+                },
+                outcome => break outcome,
+            }
+        };
         self.release_download(result.round, result.reader, None).await;
         outcome
     }
@@ -153,6 +174,9 @@ impl Client {
             if is_equal.map_or(expected.is_some(), |_| should_overwrite) {
                 changes.push((object, content, expected));
             }
+        }
+        if !should_overwrite && !changes.is_empty() {
+            object.check_conditional_writes().await?;
         }
         // No object changes until all parts are stored. Weights never appear before their state, nor lose it first.
         let (mut uploads, mut completed) = (VecDeque::new(), None);

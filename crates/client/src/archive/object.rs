@@ -9,8 +9,9 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::archive::ArchiveDestination;
 use shardfold_transport::apply_jitter;
 use shardfold_transport::object_store::{
-    CHECKSUM_HEADER, Method, StoreClient, StoreResponse, may_be_unsupported_header,
+    CHECKSUM_HEADER, Method, StatusCode, StoreClient, StoreResponse, has_status, may_be_unsupported_header,
 };
+use tokio::sync::OnceCell;
 
 use super::credentials::CredentialSource;
 use super::state_file::build_state_name;
@@ -25,6 +26,13 @@ const SIGNATURE_LIFETIME: Duration = Duration::from_secs(15 * 60);
 /// How long a request is repeated after its first failure.
 const RETRY_DURATION: Duration = Duration::from_secs(30);
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
+const IF_ABSENT_HEADER: (&str, &str) = ("if-none-match", "*");
+/// The empty object with which `check_conditional_writes` tests a store, beside the archived ones.
+const PROBE_NAME: &str = ".shardfold-probe";
+/// The Base64 of the MD5 hash of no bytes.
+const PROBE_CHECKSUM: &str = "1B2M2Y8AsgTpgAmY7PhCfg==";
+/// Two writes suffice unless concurrent commands delete the object between them.
+const MAX_PROBE_WRITE_COUNT: usize = 8;
 
 #[derive(Clone)]
 pub struct StoredObject {
@@ -34,6 +42,8 @@ pub struct StoredObject {
     /// `None` for Amazon's S3.
     custom_endpoint: Option<String>,
     key: String,
+    /// Set once `check_conditional_writes` has passed for any clone.
+    condition_check: Arc<OnceCell<()>>,
 }
 
 /// Identifies the bytes of a safetensors object.
@@ -98,7 +108,7 @@ impl StoredObject {
         })?;
         let client = StoreClient::new(None);
         let credentials = Arc::new(CredentialSource::new(client.clone()));
-        Ok(Self { client, bucket, credentials, custom_endpoint, key: key.into() })
+        Ok(Self { client, bucket, credentials, custom_endpoint, key: key.into(), condition_check: Arc::default() })
     }
 
     /// Returns the name of this prefix in the cluster's state.
@@ -198,9 +208,13 @@ impl StoredObject {
     }
 
     pub(super) async fn delete_object(&self) -> Result<()> {
+        retry_request(|_| self.send_deletion()).await
+    }
+
+    async fn send_deletion(&self) -> Result<()> {
         let sign_url =
             |credentials: &Credentials| sign_action(self.bucket.delete_object(Some(credentials), &self.key), &[]);
-        retry_request(|_| self.send_request(Method::DELETE, &[], "", sign_url)).await.map(drop)
+        self.send_request(Method::DELETE, &[], "", sign_url).await.map(drop)
     }
 
     /// Makes one attempt. Fails if the object no longer has `entity_tag`.
@@ -215,6 +229,56 @@ impl StoredObject {
             response.get_header("content-range")?;
         }
         Ok(response)
+    }
+
+    /// Fails with `Conflict` if the store refuses or ignores `If-None-Match`, so that one command could replace another's object.
+    pub(super) async fn check_conditional_writes(&self) -> Result<()> {
+        let prefix = self.key.rsplit_once('/').map_or("", |(prefix, _)| prefix);
+        let probe = Self { key: prefix.into(), ..self.clone() }.join_name(PROBE_NAME);
+        let check_store = async || {
+            let is_supported = probe.is_repeated_write_refused().await;
+            // The credentials need not permit it. The next check then finds the object, with its first write.
+            if let Err(error) = probe.send_deletion().await {
+                tracing::debug!("cannot delete {error}");
+            }
+            if is_supported? { Ok(()) } else { Err(self.build_unconditional_error("does not honor it")) }
+        };
+        self.condition_check.get_or_try_init(check_store).await.copied()
+    }
+
+    async fn is_repeated_write_refused(&self) -> Result<bool> {
+        let headers = [IF_ABSENT_HEADER, (CHECKSUM_HEADER, PROBE_CHECKSUM)];
+        let sign_url =
+            |credentials: &Credentials| sign_action(self.bucket.put_object(Some(credentials), &self.key), &headers);
+        for _ in 0..MAX_PROBE_WRITE_COUNT {
+            match retry_request(|_| self.send_request(Method::PUT, &headers, "", sign_url)).await {
+                // Credentials for only the archived keys cannot run the check.
+                Err(error) if error.code == ErrorCode::Unauthorized => return Ok(true),
+                Err(error) if has_status(&error, StatusCode::PRECONDITION_FAILED) => return Ok(true),
+                Err(error) if !has_status(&error, StatusCode::CONFLICT) => {
+                    return Err(self.explain_refused_condition(error));
+                }
+                _ => {}
+            }
+        }
+        Ok(false)
+    }
+
+    /// Takes the error of a request with `IF_ABSENT_HEADER`.
+    fn explain_refused_condition(&self, error: Error) -> Error {
+        match may_be_unsupported_header(&error) {
+            true => self.build_unconditional_error(&format!("has refused it ({error})")),
+            false => error,
+        }
+    }
+
+    fn build_unconditional_error(&self, cause: &str) -> Error {
+        let message = format!(
+            "only a write with If-None-Match keeps a concurrent command's object, and the store of bucket {} {cause}; \
+             pass --overwrite if no other command writes these keys",
+            self.bucket.name()
+        );
+        Error::new(ErrorCode::Conflict, message)
     }
 
     /// Returns the upload's ID.
@@ -251,29 +315,21 @@ impl StoredObject {
         let tags: Vec<&str> = entity_tags.iter().map(String::as_str).collect();
         let body = self.bucket.complete_multipart_upload(None, &self.key, upload_id, tags.into_iter()).body();
         let body = &body.expect("the list of parts has an XML encoding");
-        let send_completion = |headers: &'static [(&str, &str)]| async move {
-            // The signature does not cover the body.
-            let sign_url = |credentials: &Credentials| {
-                let tags = std::iter::empty::<&str>();
-                sign_action(
-                    self.bucket.complete_multipart_upload(Some(credentials), &self.key, upload_id, tags),
-                    headers,
-                )
-            };
-            // S3 sends the status 200 before it knows the outcome.
-            let text = self.send_request(Method::POST, headers, body, sign_url).await?.read_text().await?;
-            CompleteMultipartUploadResponse::parse(&text).map(drop).map_err(|_| self.build_response_error(&text))
+        let headers: &[_] = if should_overwrite { &[] } else { &[IF_ABSENT_HEADER] };
+        // The signature does not cover the body.
+        let sign_url = |credentials: &Credentials| {
+            let tags = std::iter::empty::<&str>();
+            sign_action(self.bucket.complete_multipart_upload(Some(credentials), &self.key, upload_id, tags), headers)
         };
         let completing = retry_request(|_| async {
-            // Some stores refuse the condition, and some ignore it.
-            if !should_overwrite {
-                match send_completion(&[("if-none-match", "*")]).await {
-                    Err(error) if may_be_unsupported_header(&error) => {}
-                    outcome => return outcome,
-                }
-            }
-            send_completion(&[]).await
+            // S3 sends the status 200 before it knows the outcome.
+            let text = match self.send_request(Method::POST, headers, body, sign_url).await {
+                Err(error) if !should_overwrite => return Err(self.explain_refused_condition(error)),
+                response => response?.read_text().await?,
+            };
+            CompleteMultipartUploadResponse::parse(&text).map(drop).map_err(|_| self.build_response_error(&text))
         });
+        // A store may honor the condition for a simple write and not for a completion.
         let has_appeared = !should_overwrite && self.compare_content(None).await?.is_some();
         match if has_appeared { Err(self.build_conflict_error()) } else { completing.await } {
             // An attempt whose response was lost has ended the upload, or another command has written the same bytes.

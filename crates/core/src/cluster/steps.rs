@@ -53,6 +53,13 @@ impl ClusterState {
                 base.shape.round
             )
         })?;
+        check_argument(!base.is_hidden_from_sites || !self.has_feature_version(FeatureVersion::V7), || {
+            format!(
+                "base {} is hidden from sites, but a step's result would reveal it; `model publish` commits the \
+                 weights that sites may read",
+                base.shape.round
+            )
+        })?;
         check_argument(!base.is_state_missing, || {
             format!(
                 "base {} has archived weights without their optimizer state; continue from the round that adds it, or \

@@ -4,9 +4,8 @@ use std::time::{Duration, Instant};
 
 use clap::Args;
 use serde_json::json;
-use shardfold_client::{Client, StoredObject};
+use shardfold_client::{Client, RoundResult, StoredObject};
 use shardfold_config::format_size;
-use shardfold_core::chain::SumName;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::archive::{ArchiveChange, ArchiveDestination, ArchiveStatus};
@@ -33,7 +32,7 @@ pub struct ArchiveArguments {
     /// The round to archive [default: the latest committed round]
     #[arg(long, value_name = "N")]
     round: Option<RoundId>,
-    /// Also archive every later round as it commits. Retention then waits for this archive until --stop
+    /// Also archive every later round as it commits, unless it is hidden from sites. Retention then waits for this archive until --stop
     #[arg(long)]
     follow: bool,
     /// Replace an object that exists
@@ -69,7 +68,16 @@ pub async fn archive_rounds(arguments: ArchiveArguments, context: &Context) -> C
         archiver.start_archive(round, &started, status.latest_committed_round).await?;
         archiver.follow_rounds(round).await?;
     } else {
-        archiver.archive_round(round.map_or(RoundSelector::Latest, RoundSelector::Exactly)).await?;
+        let result = archiver.client.find_result(round.map_or(RoundSelector::Latest, RoundSelector::Exactly)).await?;
+        if round.is_none() && archiver.client.skip_hidden_result(&result).await? {
+            let message = format!(
+                "the latest round is hidden from sites, as a mean without its noise is; pass --round {} to archive it \
+                 all the same",
+                result.round
+            );
+            return Err(Error::new(ErrorCode::InvalidArgument, message).into());
+        }
+        archiver.archive_result(&result).await?;
     }
     Ok(())
 }
@@ -142,10 +150,7 @@ impl Archiver<'_> {
                 Ok(round) => {
                     self.print_skipped_rounds(next_id.unwrap_or(round.0)..round.0).await;
                     next_id = next_id.max(Some(round.0 + 1));
-                    match self.archive_round(RoundSelector::Exactly(round)).await {
-                        Ok(name) => self.client.change_archive(&destination, ArchiveChange::Record(name)).await,
-                        Err(error) => Err(error),
-                    }
+                    self.follow_round(round, &destination).await
                 }
                 Err(error) if error.code == ErrorCode::NotFound => {
                     self.print_stop(&destination);
@@ -169,22 +174,36 @@ impl Archiver<'_> {
         }
     }
 
+    /// Also records a hidden round, which it does not write, so that retention does not wait for that.
+    async fn follow_round(&self, round: RoundId, destination: &ArchiveDestination) -> Result<()> {
+        let result = self.client.find_result(RoundSelector::Exactly(round)).await?;
+        if self.client.skip_hidden_result(&result).await? {
+            self.print_skipped_round(round.0, ErrorCode::Unauthorized, "is hidden from sites");
+        } else {
+            self.archive_result(&result).await?;
+        }
+        self.client.change_archive(destination, ArchiveChange::Record(result.download.name)).await
+    }
+
+    fn print_skipped_round(&self, round: u64, reason: ErrorCode, cause: &str) {
+        let event = json!({"event": "skipped", "round": round, "reason": reason});
+        self.context.output.print_event(&event, format!("Skipped: round {round} {cause}"));
+    }
+
     async fn print_skipped_rounds(&self, mut ids: std::ops::Range<u64>) {
-        let print_round = |round: u64, reason: ErrorCode, cause: &str| {
-            let event = json!({"event": "skipped", "round": round, "reason": reason});
-            self.context.output.print_event(&event, format!("Skipped: round {round} {cause}"));
-        };
         while let Some(id) = ids.next() {
             match self.client.get_round(RoundId(id)).await {
-                Ok(view) if view.state == RoundState::Aborted => print_round(id, ErrorCode::Aborted, "was aborted"),
-                Ok(view) if view.is_deleted => print_round(id, ErrorCode::Expired, "is deleted"),
+                Ok(view) if view.state == RoundState::Aborted => {
+                    self.print_skipped_round(id, ErrorCode::Aborted, "was aborted")
+                }
+                Ok(view) if view.is_deleted => self.print_skipped_round(id, ErrorCode::Expired, "is deleted"),
                 // `recover --skip-silent` leaves too many numbers unused to ask for each.
                 Err(error) if error.code == ErrorCode::Expired => {
                     let records = self.client.list_round_records(RoundId(id)).await.unwrap_or_default();
                     ids.start = records.first().map_or(ids.end, |record| record.round.0);
                     let gaps = self.client.get_record_gaps().await.into_iter().flat_map(|gaps| gaps.missing_rounds);
                     for missing in gaps.flat_map(|(first, last)| first.0.max(id)..ids.start.min(last.0 + 1)) {
-                        print_round(missing, ErrorCode::Expired, "has no record");
+                        self.print_skipped_round(missing, ErrorCode::Expired, "has no record");
                     }
                 }
                 _ => {}
@@ -192,15 +211,13 @@ impl Archiver<'_> {
         }
     }
 
-    /// Returns the name of the archived result.
-    async fn archive_round(&self, selector: RoundSelector) -> Result<SumName> {
-        let (started_at, result) = (Instant::now(), self.client.find_result(selector).await?);
-        let round = result.round;
+    async fn archive_result(&self, result: &RoundResult) -> Result<()> {
+        let (started_at, round) = (Instant::now(), result.round);
         let object = match self.destination.is_file() {
             true => self.destination.clone(),
             false => self.destination.join_name(&format!("round-{round}.safetensors")),
         };
-        let is_written = self.client.archive_result(&result, &object, self.should_overwrite).await?;
+        let is_written = self.client.archive_result(result, &object, self.should_overwrite).await?;
         let (size, time) = (format_size(result.byte_count), format_millis(started_at.elapsed().as_millis() as u64));
         let state_url =
             object.locate_state().filter(|_| !result.download.state.is_empty()).map(|state| state.to_string());
@@ -214,6 +231,6 @@ impl Archiver<'_> {
             "bytes": result.byte_count, "written": is_written,
         });
         self.context.output.print_result(&value, text);
-        Ok(result.download.name)
+        Ok(())
     }
 }
