@@ -108,7 +108,7 @@ def test_float32_site_sends_exact_deltas_of_a_large_16_bit_model(clients, device
 def test_restart_without_a_state_directory_skips_the_offered_round(clients):
     (operator, _, client), vector = clients, build_vector()
     operator.open_round(base=1, **OPTIONS)
-    with suppress(KeyboardInterrupt), shardfold.SiteLoop(client, vector) as loop:
+    with suppress(KeyboardInterrupt), shardfold.SiteLoop(client, vector, allow_unchanged=True) as loop:
         for _ in loop:
             loop.submit()
             wait_until(lambda: operator.get_round(2)["offered"])
@@ -194,7 +194,10 @@ def test_invalid_update_is_raised_and_not_kept(clients, tmp_path):
         for _ in loop:
             vector[3] = np.nan
             loop.submit()
-    with suppress(KeyboardInterrupt), shardfold.SiteLoop(other, vector, state_directory=tmp_path) as loop:
+    with (
+        suppress(KeyboardInterrupt),
+        shardfold.SiteLoop(other, vector, state_directory=tmp_path, allow_unchanged=True) as loop,
+    ):
         for _ in loop:
             loop.submit()
             raise KeyboardInterrupt

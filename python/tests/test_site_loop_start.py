@@ -124,7 +124,7 @@ def test_each_iteration_starts_from_the_frozen_values(operator, client, device):
     }
     base = publish_model(operator, expected, freeze=["backbone", "running_mean"])
     model = {name: torch.zeros(4).to(device) for name in expected}
-    with shardfold.SiteLoop(client, model) as loop:
+    with shardfold.SiteLoop(client, model, allow_unchanged=True) as loop:
         for name in ["running_mean", "running_mean", "backbone", "backbone"]:
             round = open_round(operator, base)
             next(iter(loop))
@@ -167,7 +167,9 @@ def test_restarted_skip_frozen_loop_loads_replaced_frozen_tensors(operator, clie
         return {"body": np.full(4, value, np.float32), "head": np.full(4, value, np.float32)}
 
     def start_loop():
-        with shardfold.SiteLoop(client, build_tensors(7), skip_frozen=True, state_directory=tmp_path) as loop:
+        with shardfold.SiteLoop(
+            client, build_tensors(7), skip_frozen=True, state_directory=tmp_path, allow_unchanged=True
+        ) as loop:
             round = open_round(operator, base)
             next(iter(loop))
             loop.submit()
@@ -186,7 +188,9 @@ def test_skip_frozen_loop_loads_a_tensor_that_is_newly_tied_to_a_frozen_one(oper
     def start_loop():
         model = {name: np.full((4, 4), 1, np.float32) for name in ("body", "weight")}
         model["head"] = np.zeros((4, 4), np.float32)
-        with shardfold.SiteLoop(client, model, skip_frozen=True, state_directory=tmp_path) as loop:
+        with shardfold.SiteLoop(
+            client, model, skip_frozen=True, state_directory=tmp_path, allow_unchanged=True
+        ) as loop:
             round = open_round(operator, base)
             next(iter(loop))
             loop.submit()
@@ -206,7 +210,9 @@ def test_quantized_site_restarts_until_the_frozen_values_change(operator, client
     def train_after_publish(body, **options):
         round = open_round(operator, operator.publish({"body": body, "head": body + 1}, **options)["round"])
         model = {"body": torch.ones(4096, dtype=torch.int8), "head": torch.zeros(4096)}
-        with shardfold.SiteLoop(client, model, skip_frozen=True, state_directory=tmp_path) as loop:
+        with shardfold.SiteLoop(
+            client, model, skip_frozen=True, state_directory=tmp_path, allow_unchanged=True
+        ) as loop:
             next(iter(loop))
             loop.submit()
         operator.wait_for_round(round)
@@ -253,7 +259,7 @@ def test_skip_frozen_keeps_a_narrower_dtype_after_a_change_of_the_model(operator
     published = {"body": torch.rand(4096), "head": torch.rand(4096)}
     model = {"body": published["body"].bfloat16(), "head": torch.zeros(4096)}
     base = publish_model(operator, published, freeze="body")
-    with shardfold.SiteLoop(client, model, skip_frozen=True) as loop:
+    with shardfold.SiteLoop(client, model, skip_frozen=True, allow_unchanged=True) as loop:
         for slice_count in (3, 5):
             round = open_round(operator, base)
             assert next(iter(loop)) == base
@@ -268,7 +274,9 @@ def test_skip_frozen_keeps_a_narrower_dtype_after_a_change_of_the_model(operator
 def test_float32_site_loads_16_bit_tensors_that_are_not_averaged(operator, client, option):
     published = {"head": torch.ones(4).bfloat16(), option: torch.rand(4).bfloat16()}
     round = open_round(operator, publish_model(operator, published, **{option: option}))
-    with shardfold.SiteLoop(client, {name: torch.zeros(4) for name in published}, last_round=round) as loop:
+    with shardfold.SiteLoop(
+        client, {name: torch.zeros(4) for name in published}, last_round=round, allow_unchanged=True
+    ) as loop:
         for _ in loop:
             assert loop.model[option].equal(published[option].float())
             loop.submit()
@@ -348,7 +356,7 @@ def test_state_dict_that_begins_to_return_copies_is_loaded_or_refused(operator, 
     first, second, model = (torch.nn.Conv2d(2, 2, 3) for _ in range(3))
     model.register_state_dict_post_hook(make_contiguous)
     round = open_round(operator, publish_model(operator, first.state_dict(), freeze="bias"))
-    with shardfold.SiteLoop(client, model if is_module else model.state_dict) as loop:
+    with shardfold.SiteLoop(client, model if is_module else model.state_dict, allow_unchanged=True) as loop:
         next(iter(loop))
         model.to(memory_format=torch.channels_last)
         loop.submit()
@@ -451,7 +459,7 @@ def test_rollback_to_a_mean_of_deltas_is_not_loaded(operator, client):
 def test_round_that_was_abandoned_before_the_training_discards_no_delta(operator, client):
     vector = np.zeros(8, np.float32)
     base = publish_model(operator, vector)
-    client.submit(vector, open_round(operator, base), base=base, updates="deltas")
+    client.submit(vector, open_round(operator, base), base=base, updates="deltas", allow_unchanged=True)
     first = open_round(operator, base, [1, 2], max_staleness=1)
     with shardfold.SiteLoop(client, vector) as loop:
         assert [add_delta(loop, 1), add_delta(loop, 10)] == [0, 1]

@@ -149,7 +149,7 @@ def test_loop_continues_after_a_recovery_that_loses_its_round(tmp_path):
         operator.publish(build_vector())
         run_command("backup", "create", tmp_path / "backup")
         operator.open_round(base=1)
-        with shardfold.SiteLoop(cluster.connect_site(1), build_vector()) as loop:
+        with shardfold.SiteLoop(cluster.connect_site(1), build_vector(), allow_unchanged=True) as loop:
             next(iter(loop))
             loop.submit()
             wait_until(lambda: operator.get_round(2)["offered"])
