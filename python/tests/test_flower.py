@@ -16,14 +16,10 @@ import pytest
 from support import EXAMPLES_DIRECTORY, TIMEOUT_SECONDS, build_model
 
 import shardfold
+from tests.support.ports import reserve_port
 
 SITES = [1, 2, 3]
 EXAMPLE_SOURCE = (EXAMPLES_DIRECTORY / "flower/regression.py").read_text()
-
-
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
 
 
 def wait_for_listener(port):
@@ -60,9 +56,9 @@ def build_environment(home_directory):
 @contextmanager
 def start_flower(directory, cluster):
     """Yields a function that runs an app from its source text and returns the path of its output."""
-    port = find_free_port()
-    address = f"127.0.0.1:{port}"
     with ExitStack() as cleanup:
+        port = cleanup.enter_context(reserve_port())
+        address = f"127.0.0.1:{port}"
 
         def start_service(name, command, **variables):
             environment = build_environment(directory / name) | variables
@@ -74,7 +70,8 @@ def start_flower(directory, cluster):
         wait_for_listener(port)
         for partition, site in enumerate(SITES):
             config = f'partition-id={partition} shardfold-profile="{cluster.get_site_profile(site)}"'
-            command = ["flower-supernode", "--superlink", address, "--port", str(find_free_port())]
+            node_port = cleanup.enter_context(reserve_port())
+            command = ["flower-supernode", "--superlink", address, "--port", str(node_port)]
             start_service(f"node{site}", [*command, "--node-config", config])
 
         environment = build_environment(directory / "user")

@@ -2,26 +2,18 @@
 
 import contextlib
 import json
-import socket
 import subprocess
 import urllib.error
 import urllib.request
 from pathlib import Path
 
 from tests.support.command import Process, wait_until
+from tests.support.ports import reserve_port
 
 BUCKET = "models"
 ACCESS_KEYS, SECRET_KEY = ("test-access-key", "next-access-key"), "test-secret-key"
 _SERVICES = ("master", "volume", "filer", "s3")
 _PORT_OPTIONS = [f"{name}.port{suffix}" for name in _SERVICES for suffix in ("", ".grpc")] + ["s3.port.https"]
-
-
-def _reserve_ports() -> dict[str, int]:
-    with contextlib.ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in _PORT_OPTIONS]
-        return {
-            name: listener.getsockname()[1] for name, listener in zip(_PORT_OPTIONS, listeners, strict=True)
-        }
 
 
 class ObjectStore:
@@ -42,7 +34,8 @@ class ObjectStore:
             {"name": "anonymous", "actions": ["Read", "List"]},
         ]
         config_path.write_text(json.dumps({"identities": identities}))
-        self._ports = _reserve_ports()
+        self._reservations = contextlib.ExitStack()
+        self._ports = {name: self._reservations.enter_context(reserve_port()) for name in _PORT_OPTIONS}
         options = {
             **self._ports,
             "dir": directory,
@@ -95,6 +88,7 @@ class ObjectStore:
         for port in self._ports.values():
             for path in Path("/tmp").glob(f"seaweedfs-*-{port}.sock"):
                 path.unlink()
+        self._reservations.close()
 
 
 def _send_request(request: str | urllib.request.Request) -> bytes | None:
