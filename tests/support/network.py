@@ -5,12 +5,13 @@ it in the connection's mark, so that a rule can name the process that dialled an
 """
 
 import functools
-import re
 import shutil
 import subprocess
 import threading
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Literal
+
+from tests.support.resources import list_sockets
 
 # "dial": the process cannot open or use outgoing connections. "accept": nobody can connect to it.
 # "send" and "receive": every packet in that one direction is lost. "both": it is isolated.
@@ -84,13 +85,12 @@ class Network:
         dialled = f"ct mark {self._get_group_id(name)}"
         self._drop_packets(f"{dialled} tcp {end} {port}" for port in ports for end in ("sport", "dport"))
 
-    def drop_payloads(self, ports: Iterable[int], pid: int) -> None:
+    def drop_payloads(self, ports: Collection[int], pid: int) -> None:
         """Drops large packets on the current connections of `pid` to `ports`. Acknowledgments pass."""
-        condition = " or ".join(f"dport = :{port}" for port in ports)
-        command = [*self._enter_command, "ss", "-tnpH", "state", "established", condition]
-        output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-        connections = re.findall(rf":(\d+) +\S+:(\d+) .*pid={pid},", output)
-        assert connections, f"pid={pid} has no connection with {condition}"
+        # `ss --processes` reads the descriptors of every process, which can take longer than an upload.
+        pairs = ((socket.local_port, socket.remote_port) for socket in list_sockets(pid))
+        connections = [(source, destination) for source, destination in pairs if destination in ports]
+        assert connections, f"pid={pid} has no connection to ports={ports}"
         for source, destination in connections:
             # A drop in the output hook is a local error to the sender, and starts no retransmission timer.
             match = f"tcp sport {source} tcp dport {destination} meta length > 200"

@@ -18,6 +18,7 @@ _LIBC = ctypes.CDLL(None, use_errno=True)
 @dataclass(frozen=True)
 class Socket:
     local_port: int
+    remote_port: int
     is_listening: bool
     queued_bytes: int
 
@@ -36,10 +37,11 @@ def list_sockets(pid: int) -> list[Socket]:
     descriptors = set(list_descriptors(pid))
     sockets = {}
     for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]:
-        _, local_address, _, state, queues, _, _, _, _, inode, *_ = line.split()
+        _, local_address, remote_address, state, queues, _, _, _, _, inode, *_ = line.split()
         if f"socket:[{inode}]" in descriptors:
             queued_bytes = sum(int(queue, 16) for queue in queues.split(":"))
-            sockets[inode] = Socket(int(local_address.split(":")[1], 16), state == _TCP_LISTEN, queued_bytes)
+            ports = (int(address.split(":")[1], 16) for address in (local_address, remote_address))
+            sockets[inode] = Socket(*ports, state == _TCP_LISTEN, queued_bytes)
     return list(sockets.values())
 
 
