@@ -124,6 +124,8 @@ def test_drain_under_load_leaves_two_copies_elsewhere(create_cluster, workload, 
 def test_leader_whose_public_address_is_blocked_hands_over(create_cluster, workload, is_operator_blocked):
     cluster = create_cluster(isolated=True)
     leader = cluster.get_leader()
+    # No leader hands over within 3 s of its election, and the sites can finish through relays in that time.
+    time.sleep(3)
     for name in [f"site-{site}" for site in workload.sites] + ["operator"] * is_operator_blocked:
         cluster.network.cut_link(name, cluster.get_listen_ports(leader))
     round_number = cluster.open_round()
