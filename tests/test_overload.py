@@ -112,12 +112,14 @@ def run_starved_bench(directory, core_count, *arguments):
     assert not re.findall(r".*(?:moving slices|is excluded).*", logs)
 
 
+@pytest.mark.isolated_cores
 @pytest.mark.parametrize("site_count", [4000, pytest.param(10_000, marks=pytest.mark.large)])
 def test_many_sites_on_two_cores_move_no_slice_after_a_change_of_leader(tmp_path, site_count):
     shape = ["--sites", site_count, "--update-size", "64KB", "--aggregators", 2, "--slices", 2]
     run_starved_bench(tmp_path, 2, *shape, "--kill-leader-at", 0.2)
 
 
+@pytest.mark.isolated_cores
 @pytest.mark.parametrize("site_count", [500, pytest.param(1500, marks=pytest.mark.large)])
 def test_sixteen_aggregators_on_one_core_move_no_slice(tmp_path, site_count):
     shape = ["--sites", site_count, "--update-size", "1MB", "--aggregators", 16]

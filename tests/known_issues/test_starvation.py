@@ -10,6 +10,7 @@ from tests.support.polling import poll_until
 
 
 @pytest.mark.large
+@pytest.mark.isolated_cores
 @known_bug(
     "K29", "a round of 10,000 sites barely advances when they share one core with all nodes", is_race=True
 )
