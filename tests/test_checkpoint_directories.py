@@ -3,8 +3,6 @@
 import fcntl
 import json
 import os
-import pickle
-import zipfile
 
 import numpy as np
 import pytest
@@ -12,11 +10,12 @@ from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
 from tests.support.cluster import Cluster
-from tests.support.command import EXIT_USAGE
+from tests.support.command import EXIT_USAGE, wait_until
 from tests.support.models import INDEX_NAME, save_checkpoint
 
 MODEL = {name: np.full(64, value, np.float32) for value, name in enumerate(["embed", "layer", "norm"], 1)}
 VECTOR = np.concatenate(list(MODEL.values()))
+TRAINED = {name: 2 * tensor for name, tensor in MODEL.items()}
 TRAINING_STATE = {"momentum": VECTOR}
 
 
@@ -113,16 +112,34 @@ def test_later_save_with_renamed_tensors_is_refused(cluster, tmp_path, files):
     expect_refused_submit(cluster, tmp_path, f"{next(iter(files))} is newer")
 
 
-def test_later_state_with_some_shapes_of_the_model_is_ignored(start_cluster, tmp_path):
+def expect_accepted_file(cluster, directory, later_name, checkpoint_name="model.safetensors"):
+    """The refusal of `directory` names the checkpoint's file, which is accepted."""
+    round_number = cluster.open_round([1], min_sites=1)
+    result = cluster.submit_update(1, directory, round_number)
+    result.expect_error(EXIT_USAGE, f"{later_name} is newer", f"name {directory / checkpoint_name} instead")
+    cluster.submit_update(1, directory / checkpoint_name, round_number, allow_unchanged=True).expect_success()
+
+
+@pytest.mark.parametrize(
+    "later_name", ["critic.safetensors", "reward/model.safetensors", "cache/a/b/c/1.bin"]
+)
+def test_later_file_of_a_comparable_size_is_refused_for_any_content(start_cluster, tmp_path, later_name):
     cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
-    files = {
-        "model.safetensors": MODEL,
-        "optimizer.safetensors": {f"{name}.exp_avg": tensor for name, tensor in MODEL.items()},
-        "critic.safetensors": {f"critic.{name}": MODEL[name] for name in ("embed", "layer")},
-        "encoder/model.safetensors": {"bias": MODEL["norm"], "weight": VECTOR},
-    }
-    save_in_order(directory, files)
+    save_in_order(directory, {"model.safetensors": TRAINED, later_name: {"other": MODEL["norm"]}})
+    expect_accepted_file(cluster, directory, later_name)
+
+
+def test_sizes_of_later_files_are_added(start_cluster, tmp_path):
+    """Orbax and Zarr save each tensor in a directory of its own."""
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
+    save_in_order(directory, {"model.safetensors": TRAINED})
+    byte_count = (directory / "model.safetensors").stat().st_size // 10
+    (directory / "a").mkdir()
+    (directory / "a/0").write_bytes(bytes(byte_count))
     cluster.submit_update(1, directory, cluster.open_round([1], min_sites=1)).expect_success()
+    (directory / "b").mkdir()
+    (directory / "b/0").write_bytes(bytes(1))
+    expect_accepted_file(cluster, directory, "a/0")
 
 
 @pytest.mark.parametrize(("name", "byte_count"), [("trained.safetensors", 300), ("a/model.safetensors", 20)])
@@ -132,19 +149,39 @@ def test_truncated_later_save_is_refused(cluster, tmp_path, name, byte_count):
     expect_refused_submit(cluster, tmp_path, f"{name} is newer")
 
 
-def test_later_model_of_the_same_width_is_ignored(start_cluster, tmp_path):
-    """Most tensors of a transformer are vectors of its width."""
-    model, directory = MODEL | {"head": np.ones((8, 64), np.float32)}, tmp_path / "site"
-    other = dict.fromkeys("abc", MODEL["norm"]) | {"d": np.ones((11, 64), np.float32)}
-    cluster = publish_model(start_cluster, tmp_path, model)
-    save_in_order(directory, {"model.safetensors": model, "reward/model.safetensors": other})
+def test_later_logs_and_tokenizers_are_ignored(start_cluster, tmp_path):
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
+    names = [
+        "tokenizer.json",
+        "tokenizer.model",
+        "train.log",
+        "runs/1/events.out.tfevents.1.host",
+        ".git/pack",
+    ]
+    save_in_order(directory, {"model.safetensors": TRAINED} | dict.fromkeys(names, TRAINING_STATE))
     cluster.submit_update(1, directory, cluster.open_round([1], min_sites=1)).expect_success()
 
 
-def test_later_npz_archive_is_refused(cluster, tmp_path):
+@pytest.mark.parametrize("is_cache", [True, False], ids=["cache", "local_dir"])
+def test_other_formats_of_a_hub_download_are_ignored_until_they_change(start_cluster, tmp_path, is_cache):
+    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "snapshots/1"
+    names = ["model.safetensors", "pytorch_model.bin", "tf_model.h5"]
+    save_in_order(tmp_path / "blobs" if is_cache else directory, dict.fromkeys(names, TRAINED))
+    (record_directory := directory / ".cache/huggingface/download").mkdir(parents=True)
+    for index, name in enumerate(names, 1):
+        if is_cache:
+            (directory / name).symlink_to(f"../../blobs/{name}")
+        else:
+            (record_directory / f"{name}.metadata").write_text(f"commit\netag\n{index}.012\n")
+    cluster.run_command("model", "publish", directory).expect_success()
+    os.utime(directory / "pytorch_model.bin", (2**32, 2**32))
+    cluster.run_command("model", "publish", directory).expect_error(EXIT_USAGE, "pytorch_model.bin is newer")
+
+
+@pytest.mark.parametrize("prefix", ["", "language_model."])
+def test_later_npz_archive_is_refused(cluster, tmp_path, prefix):
     save_in_order(tmp_path, {"model.safetensors": MODEL})
-    np.savez(tmp_path / "samples.npz", images=VECTOR)
-    np.savez(tmp_path / "trained.npz", **MODEL)
+    np.savez(tmp_path / "trained.npz", **{prefix + name: tensor for name, tensor in MODEL.items()})
     expect_refused_submit(cluster, tmp_path, "trained.npz is newer")
 
 
@@ -157,45 +194,13 @@ def test_save_after_rank_files_is_refused(cluster, tmp_path):
     expect_refused_submit(cluster, tmp_path, "final/model.safetensors is newer")
 
 
-def save_beside_later_distcp(directory, model, key_paths, metadata_name=".metadata"):
-    """PyTorch's metadata has the flattened keys, and then the path of each in the nested state dict."""
-    save_in_order(directory, {"model.safetensors": model})
-    (directory / "step-9").mkdir(exist_ok=True)
-    (directory / "step-9/__0_0.distcp").touch()
-    keys = {".".join(key_path): key_path for key_path in key_paths}
-    metadata = {"state_dict_metadata": dict.fromkeys(keys), "planner_data": keys}
-    (directory / "step-9" / metadata_name).write_bytes(pickle.dumps(metadata, protocol=4))
-
-
-@pytest.mark.parametrize("metadata_name", [".metadata", "__0.metadata"])
-def test_later_distcp_save_of_the_model_is_refused(start_cluster, tmp_path, metadata_name):
+def test_later_distcp_save_is_refused_unless_it_is_an_optimizer(start_cluster, tmp_path):
     cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
-    optimizer = [("param_groups", "0", "max_norm"), *(("state", name, "exp_avg") for name in MODEL)]
-    flat, nested = [(name,) for name in MODEL], [("model", name) for name in MODEL]
-    for key_paths in [flat, optimizer + nested, optimizer + flat]:
-        save_beside_later_distcp(directory, MODEL, key_paths, metadata_name)
-        expect_refused_submit(cluster, directory, f"step-9/{metadata_name} is newer")
-    save_beside_later_distcp(directory, MODEL, optimizer, metadata_name)
+    save_in_order(directory, {"model.safetensors": TRAINED, "optimizer_0/__0_0.distcp": TRAINING_STATE})
     cluster.run_round({1: directory, 2: directory})
-
-
-def test_later_distcp_save_has_an_adapter_under_its_live_names(start_cluster, tmp_path):
-    """The byte that precedes a string of 46 bytes in a pickle is a dot."""
-    adapter = {"base_model.model.layer.0.q_proj1.lora_A.weight": VECTOR}
-    [name], directory = adapter, tmp_path / "site"
-    assert len(name) == ord(".")
-    cluster = publish_model(start_cluster, tmp_path, adapter)
-    save_beside_later_distcp(directory, adapter, [("model", name.replace(".weight", ".default.weight"))])
-    expect_refused_submit(cluster, directory, "step-9/.metadata is newer")
-    save_beside_later_distcp(directory, adapter, [("param_groups", "0", "lr"), ("state", name, "exp_avg")])
-    cluster.run_round({1: directory, 2: directory})
-
-
-def test_later_distcp_save_of_one_tensor_is_refused(start_cluster, tmp_path):
-    model = {f"layer{index:03}.weight": VECTOR for index in range(300)}
-    cluster = publish_model(start_cluster, tmp_path, model)
-    save_beside_later_distcp(tmp_path / "site", model, [("layer299.weight",)])
-    expect_refused_submit(cluster, tmp_path / "site", "step-9/.metadata is newer")
+    (directory / "step-9").mkdir()
+    (directory / "step-9/__0_0.distcp").touch()
+    expect_accepted_file(cluster, directory, "step-9/__0_0.distcp")
 
 
 def test_skip_frozen_deletes_no_frozen_tensor_of_its_output(start_cluster, tmp_path):
@@ -258,19 +263,82 @@ def test_skip_frozen_deletes_no_frozen_tensor_under_its_tied_name(start_cluster,
         cluster.run_command("fetch", output, "--skip-frozen").expect_error(EXIT_USAGE, '"head"')
 
 
-def test_fetch_replaces_no_checkpoint_with_a_small_part_of_it(cluster, tmp_path):
-    for other_count, exit_code in [(4, EXIT_USAGE), (3, 0)]:
-        others = {f"other{index}": VECTOR for index in range(other_count)}
-        save_file(MODEL | others, tmp_path / "model.safetensors")
-        assert cluster.run_command("fetch", tmp_path).exit_code == exit_code
-        assert set(load_file(tmp_path / "model.safetensors")) == set(MODEL | others if exit_code else MODEL)
+@pytest.mark.parametrize("is_sharded", [False, True])
+@pytest.mark.parametrize(
+    ("prefix", "local_name"),
+    [
+        ("", "head"),
+        ("", "teacher.embed"),
+        ("", "layer.experts.0.w1"),
+        ("base.", "head"),
+        ("base.", "other.embed"),
+    ],
+)
+def test_fetch_deletes_no_local_tensor(cluster, tmp_path, prefix, local_name, is_sharded):
+    held = {prefix + name: tensor for name, tensor in TRAINED.items()} | {local_name: TRAINED["embed"]}
+    if is_sharded:
+        save_checkpoint(tmp_path / "site", held, 2)
+    else:
+        save_in_order(tmp_path / "site", {"model.safetensors": held})
+    contents = read_files(tmp_path / "site")
+    for after in (None, 1):
+        cluster.run_command("fetch", tmp_path / "site", after=after).expect_error(
+            EXIT_USAGE, f'"{local_name}"'
+        )
+    assert read_files(tmp_path / "site") == contents
 
 
-def test_fetch_counts_the_tensors_of_a_checkpoint_without_its_experts(cluster, tmp_path):
-    for name, exit_code in [("other.{}", EXIT_USAGE), ("layer.experts.{}.w1", 0)]:
-        held = {"base.embed": VECTOR} | {name.format(index): VECTOR for index in range(8)}
-        save_file(held, tmp_path / "model.safetensors")
-        assert cluster.run_command("fetch", tmp_path).exit_code == exit_code
+def test_fetch_deletes_no_tensor_that_is_saved_during_its_download(start_cluster, tmp_path):
+    model, directory = {"embed": np.random.default_rng(0).random(250_000, np.float32)}, tmp_path / "site"
+    cluster = publish_model(start_cluster, tmp_path, model)
+    directory.mkdir()
+    fetch = cluster.start_command("fetch", directory, max_rate="200kB/s")
+    wait_until((directory / ".shardfold.partial/data").exists, "staged files")
+    save_file(model | {"head": VECTOR}, directory / "model.safetensors")
+    fetch.wait_for_exit().expect_error(EXIT_USAGE, '"head"')
+    assert set(load_file(directory / "model.safetensors")) == {"embed", "head"}
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
+def test_fetch_deletes_no_local_shard_of_a_fetched_index(cluster, tmp_path):
+    cluster.run_command("fetch", tmp_path).expect_success()
+    index = json.loads((tmp_path / INDEX_NAME).read_text())
+    index["weight_map"]["head"] = "local.safetensors"
+    (tmp_path / INDEX_NAME).write_text(json.dumps(index))
+    save_file({"head": VECTOR}, tmp_path / "local.safetensors")
+    cluster.run_command("fetch", tmp_path).expect_error(EXIT_USAGE, '"head"')
+    assert set(load_file(tmp_path / "local.safetensors")) == {"head"}
+
+
+def test_fetch_replaces_tied_copies_and_constant_buffers(start_cluster, tmp_path):
+    matrix, directory = VECTOR.reshape(3, 64), tmp_path / "site"
+    cluster = publish_model(start_cluster, tmp_path, {"base.embed": matrix, "base.norm": VECTOR})
+    directory.mkdir()
+    for held, metadata, exit_code in [
+        ({"embed": matrix, "norm": VECTOR, "h.0.attn.bias": VECTOR}, None, 0),
+        ({"base.embed": 2 * matrix, "base.norm": VECTOR, "lm_head.weight": 2 * matrix}, None, 0),
+        ({"base.embed": 2 * matrix, "base.norm": VECTOR, "teacher": 2 * matrix}, None, EXIT_USAGE),
+        ({"base.norm": VECTOR, "head": 2 * matrix}, {"base.embed": "head"}, 0),
+        ({"base.embed": 2 * matrix, "base.norm": VECTOR, "lm_head.weight": 3 * matrix}, None, EXIT_USAGE),
+    ]:
+        save_file(held, directory / "model.safetensors", metadata)
+        assert cluster.run_command("fetch", directory).exit_code == exit_code
+        expected_names = set(held) if exit_code else {"base.embed", "base.norm"}
+        assert set(load_file(directory / "model.safetensors")) == expected_names
+
+
+@pytest.mark.parametrize("name", ["backup.safetensors", "model.backup.safetensors", "model.ema.safetensors"])
+def test_fetch_replaces_a_file_of_another_name_only_if_it_is_the_output(cluster, tmp_path, name):
+    save_in_order(tmp_path, {name: TRAINED})
+    (tmp_path / "config.json").write_text("{}")
+    contents = read_files(tmp_path)
+    cluster.run_command("fetch", tmp_path).expect_error(EXIT_USAGE, name, "name that file")
+    assert read_files(tmp_path) == contents
+    cluster.run_command("fetch", tmp_path / name).expect_success()
+    assert load_file(tmp_path / name)["norm"].tolist() == MODEL["norm"].tolist()
 
 
 @pytest.mark.parametrize(
@@ -305,7 +373,6 @@ def test_fetch_beside_a_pickled_variant_is_refused(cluster, tmp_path, name):
 @pytest.mark.parametrize(
     ("loaded_name", "other_name"),
     [
-        ("pytorch_model.bin", "update.safetensors"),
         ("pytorch_model-00001-of-00002.bin", "model.fp16.safetensors"),
         ("pytorch_model.fp16.bin", "model.safetensors"),
     ],
@@ -319,6 +386,13 @@ def test_fetch_is_refused_if_a_library_would_load_a_pickle_instead(
     cluster.run_command("fetch", tmp_path).expect_error(EXIT_USAGE, loaded_name)
     (tmp_path / loaded_name).rename(tmp_path / "training_args.bin")
     cluster.run_command("fetch", tmp_path).expect_success()
+
+
+def test_fetch_beside_a_pickle_replaces_no_update(cluster, tmp_path):
+    save_in_order(
+        tmp_path, dict.fromkeys(["config.json", "pytorch_model.bin", "update.safetensors"], TRAINED)
+    )
+    cluster.run_command("fetch", tmp_path).expect_error(EXIT_USAGE, "update.safetensors", "name that file")
 
 
 @pytest.mark.parametrize("output_name", ["", "adapter_model.safetensors"])
@@ -341,46 +415,41 @@ def test_adapter_that_is_saved_after_an_unchanged_fetch_is_refused(start_cluster
 
 def test_earlier_saves_and_training_state_are_ignored(start_cluster, tmp_path):
     cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
-    trained = {name: 2 * tensor for name, tensor in MODEL.items()}
     files = dict.fromkeys(["pytorch_model.bin", "checkpoint-1/model.safetensors"], MODEL)
     state = dict.fromkeys(["optimizer.safetensors", "optimizer.pt", "training_args.bin"], TRAINING_STATE)
-    save_in_order(directory, files | {"model.safetensors": trained} | state)
+    save_in_order(directory, files | {"model.safetensors": TRAINED} | state)
     round_number = cluster.run_round({1: directory, 2: directory})
     assert np.load(cluster.fetch_round(round_number)).tolist() == (2 * VECTOR).tolist()
 
 
-def test_archive_of_very_many_members_is_not_searched(start_cluster, tmp_path):
-    """Its directory could exceed the client's memory bound. The last member shows whether it was read."""
+def add_images(directory, indexes):
+    """Hard links are faster to create than files."""
+    for index in indexes:
+        if index % 1000 == 0:
+            (directory / f"{index}.png").write_bytes(bytes(1000))
+        else:
+            os.link(directory / f"{index - index % 1000}.png", directory / f"{index}.png")
+
+
+def test_data_set_is_searched_up_to_the_entry_limit_and_then_refused(start_cluster, tmp_path):
     cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
-    save_in_order(directory, {"model.safetensors": MODEL})
-    with zipfile.ZipFile(directory / "samples.npz", "w") as archive:
-        for name in [*range(250_000), "embed"]:
-            archive.writestr(f"{name}.npy", b"")
-    cluster.submit_update(1, directory, cluster.open_round([1], min_sites=1)).expect_success()
-
-
-def test_later_download_into_a_deep_cache_is_ignored(start_cluster, tmp_path):
-    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
-    cached_name = "cache/models--other/snapshots/1/pytorch_model.bin"
-    save_in_order(directory, {"model.safetensors": MODEL, cached_name: TRAINING_STATE})
-    cluster.submit_update(1, directory, cluster.open_round([1], min_sites=1)).expect_success()
-
-
-def test_search_for_later_saves_ends_in_a_deep_data_set(start_cluster, tmp_path):
-    cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
-    save_in_order(directory, {"model.safetensors": MODEL})
+    save_in_order(directory, {"model.safetensors": TRAINED})
     (images := directory / "data/train/images/0").mkdir(parents=True)
     (directory / "cycle").symlink_to(directory)
-    for index in range(20_001):
-        (images / f"{index}.png").touch()
+    add_images(images, range(20_001))
     cluster.submit_update(1, directory, cluster.open_round([1], min_sites=1)).expect_success()
-    save_file(MODEL, directory / "data/train/images/model.safetensors")
-    cluster.submit_update(1, directory, cluster.open_round()).expect_error(EXIT_USAGE, "is newer")
+    (images / "run").mkdir()
+    save_file(MODEL, images / "run/model.safetensors")
+    expect_accepted_file(cluster, directory, "run/model.safetensors")
+    (images / "run/model.safetensors").unlink()
+    add_images(images, range(20_001, 100_000))
+    result = cluster.submit_update(1, directory, cluster.open_round())
+    result.expect_error(EXIT_USAGE, "over 100000 files", "model.safetensors instead")
 
 
 def test_offered_directory_is_resumed_after_a_later_save(start_cluster, tmp_path):
     cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
-    save_in_order(directory, {"model.safetensors": MODEL})
+    save_in_order(directory, {"model.safetensors": TRAINED})
     round_number = cluster.open_round()
     first = cluster.start_submit(1, directory, round_number)
     cluster.wait_for_offers(round_number, [1])
@@ -391,13 +460,17 @@ def test_offered_directory_is_resumed_after_a_later_save(start_cluster, tmp_path
     cluster.submit_update(1, directory, round_number).expect_success()
 
 
-def test_second_adapter_of_one_save_is_no_later_save(start_cluster, tmp_path):
+def test_adapter_that_is_saved_after_a_peft_save_is_refused(start_cluster, tmp_path):
+    """PEFT saves a second adapter of one model in the same way."""
     cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
-    names = ["README.md", "adapter_model.safetensors", "reference/adapter_model.safetensors"]
-    save_in_order(directory, dict.fromkeys(names, MODEL))
-    cluster.run_round({1: directory, 2: directory})
-    (directory / "README.md").touch()
-    cluster.submit_update(1, directory, cluster.open_round()).expect_error(EXIT_USAGE, "is newer")
+    names = [
+        "README.md",
+        "adapter_model.safetensors",
+        "adapter_config.json",
+        "trained/adapter_model.safetensors",
+    ]
+    save_in_order(directory, dict.fromkeys(names, TRAINED))
+    expect_accepted_file(cluster, directory, names[-1], "adapter_model.safetensors")
 
 
 @pytest.mark.parametrize(

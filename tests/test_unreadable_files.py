@@ -6,7 +6,7 @@ import pytest
 
 from tests.support.command import EXIT_USAGE, Process
 from tests.support.models import INDEX_NAME, save_checkpoint
-from tests.test_checkpoint_directories import MODEL, VECTOR, publish_model, save_in_order
+from tests.test_checkpoint_directories import MODEL, TRAINED, VECTOR, publish_model, save_in_order
 
 CAPABILITIES = "-dac_override,-dac_read_search"
 
@@ -54,12 +54,12 @@ def test_later_save_that_is_unreadable_is_refused(start_cluster, tmp_path):
         (directory / unreadable_name).chmod(mode)
         result = run_unprivileged(cluster, "submit", directory, "--round", round_number)
         (directory / unreadable_name).chmod(0o700)
-        result.expect_error(EXIT_USAGE, unreadable_name, "is newer", "Permission denied")
+        result.expect_error(EXIT_USAGE, f"{unreadable_name} is newer")
 
 
 def test_unreadable_log_and_earlier_files_are_ignored(start_cluster, tmp_path):
     cluster, directory = publish_model(start_cluster, tmp_path, MODEL), tmp_path / "site"
-    save_in_order(directory, {"earlier.safetensors": MODEL, "model.safetensors": MODEL})
+    save_in_order(directory, {"earlier.safetensors": MODEL, "model.safetensors": TRAINED})
     (directory / "earlier.safetensors").chmod(0)
     (directory / "train.log").touch(0)
     (directory / "lost+found").mkdir(0)

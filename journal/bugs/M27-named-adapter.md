@@ -17,3 +17,5 @@ belong to one save. And it missed a pickle file in a subdirectory.
 side.
 
 **Cost.** A directory with a later copy of its tensors, such as a second adapter, needs the file's name. The subdirectories are listed.
+
+**Superseded** in 0.7.0 by [a rule that reads no content](../later-saves.md), which has its own tests.

@@ -14,3 +14,5 @@ later save. Both were tried on real saves of PyTorch: the model alone and with i
 **Test.** `test_later_distcp_save_of_the_model_is_refused` in tests/test_checkpoint_directories.py.
 
 **Cost.** Up to 32 MiB are read for each later save.
+
+**Superseded** in 0.7.0 by [a rule that reads no content](../later-saves.md), which has its own tests.

@@ -16,3 +16,5 @@ A pickle library was not used: the metadata has an object for each chunk of each
 Eight forms of real PyTorch saves were also tried.
 
 **Cost.** Two more copies of the names in memory.
+
+**Superseded** in 0.7.0 by [a rule that reads no content](../later-saves.md), which has its own tests.

@@ -6,13 +6,11 @@
 
 **Cause.** The search ended at a fixed depth, so that a data set could not delay the offer.
 
-**Fix.** It is breadth first and has no depth limit. Below the third level it ends after 20,000 entries. Each directory is visited once,
-so a cycle of links ends.
+**First fix.** It ended after 20,000 entries below the third level instead, and a save beyond those was still missed.
 
-A search without any limit was rejected: a link to a shared file system would make the site late. `submit` then sends the checkpoint that docs/files.md defines.
+**Fix.** A search that reaches its limit, now 100,000 entries at any depth, [refuses the directory](../later-saves.md). No limit at all was rejected: a link to a shared
+file system would make the site late.
 
-**Test.** `test_later_save_is_refused` and `test_search_for_later_saves_ends_in_a_deep_data_set` in tests/test_checkpoint_directories.py.
+**Test.** `test_data_set_is_searched_up_to_the_entry_limit_and_then_refused` in tests/test_checkpoint_directories.py, which fails with 0.6.0.
 
-**Cost.** Up to 20,000 more entries are listed. A later copy of the model that is deeper, as in an experiment tracker's directory, now needs the file's name.
-
-**Open.** A save beyond that limit is not noticed. The expected failure is in tests/known_issues/test_later_saves.py.
+**Cost.** A directory with a larger data set needs the checkpoint's file name.

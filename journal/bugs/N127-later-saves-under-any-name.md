@@ -12,3 +12,5 @@ a name counts only if a tensor follows it, so an optimizer's state does not. The
 **Test.** `test_later_save_is_refused` and `test_later_npz_archive_is_refused` in tests/test_checkpoint_directories.py, and python/tests/test_later_saves.py with real saves.
 
 **Cost.** Up to 64 MiB are read for each later archive. A later copy with equal values, or a later moving average, is refused too: name the file to send.
+
+**Superseded** in 0.7.0 by [a rule that reads no content](../later-saves.md), which has its own tests.

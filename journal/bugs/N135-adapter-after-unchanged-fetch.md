@@ -1,19 +1,15 @@
-# N135: `submit DIR` ignored a later adapter after a fetch that wrote nothing
+# N135: `submit DIR` ignored a later adapter without a model card
 
 **Found by** an independent test of the clients, by a model.
 
 **Symptom.** The untrained adapter was committed beside `trained/`, which transformers saves without a model card.
 
-**Cause.** [N94](N94-later-adapter-below.md)'s exception for the further adapters of one PEFT save ends when a fetch replaces the weights. A fetch that found
-them current did not.
+**Cause.** [N94](N94-later-adapter-below.md)'s exception for the further adapters of one PEFT save. The files of a second save look the same.
 
-**Fix.** That fetch replaces them too, from their own bytes.
+**First fix.** Every fetch rewrote the adapter to end the exception. That left two saves without a fetch between them.
 
-Without any fetch into the directory between two saves, the files of the second still look like a further adapter of the first. Refusing those would refuse
-every save with a reference adapter, as in [M27](M27-named-adapter.md).
+**Fix.** The exception and the rewriting are gone: [any newer adapter is refused](../later-saves.md).
 
-**Test.** `test_adapter_that_is_saved_after_an_unchanged_fetch_is_refused` in tests/test_checkpoint_directories.py.
+**Test.** `test_adapter_that_is_saved_after_a_peft_save_is_refused` in tests/test_checkpoint_directories.py, which fails with 0.6.0.
 
-**Cost.** One local copy of the adapter.
-
-**Open.** That case is an expected failure in tests/known_issues/test_later_saves.py.
+**Cost.** One save of several adapters, as with a reference adapter, needs the file's name.

@@ -11,3 +11,5 @@
 **Test.** `test_later_distcp_save_has_an_adapter_under_its_live_names` in tests/test_checkpoint_directories.py.
 
 **Cost.** Two more names in memory for each tensor of an adapter.
+
+**Superseded** in 0.7.0 by [a rule that reads no content](../later-saves.md), which has its own tests.

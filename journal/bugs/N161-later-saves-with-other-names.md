@@ -1,4 +1,4 @@
-# N161: `submit DIR` misses later saves with other tensor names (open)
+# N161: `submit DIR` missed later saves with other tensor names
 
 **Found by** an independent test of [N127](N127-later-saves-under-any-name.md)'s fix, by a model.
 
@@ -17,10 +17,11 @@ In each of these, and in both directions, at least 63% of the shapes outside the
 
 **Rejected.** Comparing names from the layer's index on missed 8 of the 35. Counting every later `model.safetensors` would refuse a directory with a second model, as in [N163](N163-other-state-is-refused.md).
 
-**Still open.** `.distcp` and `.npz` saves are compared by name alone. No library that we know renames their tensors, but a checkpoint in the original format differs from the live names.
-A renamed part of the model cannot be told from another model.
+Both fixes missed `.distcp` and `.npz` saves with other names, and a renamed part of the model.
 
-**Test.** `test_state_that_follows_a_peft_save_is_refused` and `test_later_save_with_renamed_tensors_is_refused` in tests/test_checkpoint_directories.py, python/tests/test_later_saves.py with
-real saves, and the expected failure in tests/known_issues/test_checkpoint_directories.py.
+**Fix.** [Sizes and times decide](../later-saves.md), and no content is read.
 
-**Cost.** A later second model of the same shapes is refused. The checkpoint's headers are read once more if any file is later.
+**Test.** `test_later_npz_archive_is_refused` and `test_later_file_of_a_comparable_size_is_refused_for_any_content` in tests/test_checkpoint_directories.py, which fail with 0.6.0,
+and python/tests/test_later_saves.py with real saves.
+
+**Cost.** A later second model is refused.

@@ -16,3 +16,5 @@ but comparing them means unpickling, and reading both files whole before the off
 **Test.** `test_later_download_into_a_deep_cache_is_ignored` in tests/test_checkpoint_directories.py.
 
 **Cost.** None since [N161](N161-later-saves-with-other-names.md)'s second fix, which recognizes a whole module by its content.
+
+**Superseded** in 0.7.0 by [a rule that reads no content](../later-saves.md), which has its own tests.

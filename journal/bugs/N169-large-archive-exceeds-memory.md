@@ -11,3 +11,5 @@
 **Test.** `test_archive_of_very_many_members_is_not_searched` in tests/test_checkpoint_directories.py.
 
 **Cost.** A later save of that many tensors counts only under a library's file name.
+
+**Superseded** in 0.7.0 by [a rule that reads no content](../later-saves.md), which has its own tests.

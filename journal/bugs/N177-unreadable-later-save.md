@@ -12,3 +12,5 @@ no obstacle. A truncated safetensors file counts with its header, and a truncate
 **Test.** `test_later_save_that_is_unreadable_is_refused` in tests/test_unreadable_files.py, and `test_truncated_later_save_is_refused` in tests/test_checkpoint_directories.py.
 
 **Cost.** An unreadable later `optimizer.safetensors` is refused too. An unreadable directory counts by its own time, because `lost+found` must not count, so a file that is rewritten in it is not noticed.
+
+**Superseded** in 0.7.0 by [a rule that reads no content](../later-saves.md), which has its own tests.

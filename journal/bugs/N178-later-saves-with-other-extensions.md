@@ -16,3 +16,5 @@ a data set must not delay the offer.
 **Two regressions of the first fix**, which an independent test, by a model, found, delayed the offer: the index was walked for every subdirectory, and 4 MiB of
 each legacy file were searched. That search now ends with the pickle. Only the test's script, which measures time, shows these.
 The integer 163,886 first counted as that end, as a further test by a model found. One that exceeds it by a multiple of 2^24 still does.
+
+**Superseded** in 0.7.0 by [a rule that reads no content](../later-saves.md), which has its own tests.

@@ -18,3 +18,5 @@ The same test found that a plain `fetch DIR` replaced a checkpoint of 11 tensors
 That is now refused if the checkpoint has [over twice as many tensors](N208-part-with-other-names.md) (`test_fetch_replaces_no_checkpoint_with_a_small_part_of_it`).
 A checkpoint with fewer other tensors is still replaced, as documented: downloads have buffers and tied copies, and a change of the model can remove layers.
 The cost is one refusal after a change that removes most tensors.
+
+In 0.7.0, [a rule for each tensor](N230-fetch-deletes-local-tensors.md) replaced the count and its tests.

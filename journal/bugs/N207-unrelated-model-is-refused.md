@@ -12,3 +12,5 @@
 **Test.** `test_later_model_of_the_same_width_is_ignored` in tests/test_checkpoint_directories.py.
 
 **Cost.** A renamed save that lacks some shapes and has another size, such as an incomplete one, is not noticed.
+
+**Superseded** in 0.7.0 by [a rule that reads no content](../later-saves.md), which has its own tests.

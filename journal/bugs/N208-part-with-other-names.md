@@ -11,3 +11,5 @@
 **Test.** `test_fetch_counts_the_tensors_of_a_checkpoint_without_its_experts` in tests/test_checkpoint_directories.py.
 
 **Cost.** A quantized checkpoint with several tensors for each layer can be refused too.
+
+In 0.7.0, [a rule for each tensor](N230-fetch-deletes-local-tensors.md) replaced the count and its tests.

@@ -14,3 +14,5 @@ which fail with 0.4.0.
 
 **Cost.** A save of several adapters that was copied without its times is refused, because the copy's order looks like a later save. Name the file.
 [N121](N121-deep-later-save.md) covers deeper saves, and [N101](N101-later-distcp-save.md) `.distcp` files.
+
+**Superseded** in 0.7.0 by [a rule that reads no content](../later-saves.md), which has its own tests.

@@ -15,17 +15,16 @@ import shardfold
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is")
 
 
-def save_archive(state, directory):
-    torch.save(state, directory / "trained.pt")
+def save_archive(state, directory, name="trained"):
+    torch.save(state, directory / f"{name}.pt")
 
 
-def save_distcp(state, directory):
-    checkpoint.save(state, checkpoint_id=directory / "trained")
+def save_distcp(state, directory, name="trained"):
+    checkpoint.save(state, checkpoint_id=directory / name)
 
 
 @pytest.mark.parametrize("save_state", [save_archive, save_distcp])
-def test_later_save_is_refused_unless_it_has_only_an_optimizer(tmp_path, save_state):
-    """200 layers need the pickle's opcodes for more than 256 objects."""
+def test_later_save_is_refused_unless_it_is_named_optimizer(tmp_path, save_state):
     model = torch.nn.Sequential(*(torch.nn.Linear(2, 2) for _ in range(200)))
     weights, state = get_state_dict(model, torch.optim.Adam(model.parameters()))
     save_file(weights, tmp_path / "model.safetensors")
@@ -33,6 +32,9 @@ def test_later_save_is_refused_unless_it_has_only_an_optimizer(tmp_path, save_st
     last_layer = {name: tensor for name, tensor in model.named_parameters() if name.startswith("199.")}
     with shardfold.LocalCluster(weights, [1], coordinators=1, aggregators=2) as cluster:
         client, round = cluster.connect_site(1), cluster.connect_operator().open_round(min_sites=1)["round"]
+        save_state({"optimizer": state}, tmp_path, "optimizer")
+        assert client.submit(tmp_path, round)["round"] == round
+        round = cluster.connect_operator().open_round(min_sites=1)["round"]
         for saved in [
             weights,
             {**weights, "optimizer": state},
@@ -42,23 +44,21 @@ def test_later_save_is_refused_unless_it_has_only_an_optimizer(tmp_path, save_st
             save_state(saved, tmp_path)
             with pytest.raises(shardfold.InvalidInputError, match=r"trained.* is newer"):
                 client.submit(tmp_path, round)
-        save_state({"optimizer": state}, tmp_path)
-        assert client.submit(tmp_path, round)["round"] == round
+        assert client.submit(tmp_path / "model.safetensors", round, allow_unchanged=True)["round"] == round
 
 
-def build_module(name, output_size=70_000):
-    """Its shapes need each of the pickle's opcodes for tuples, and three for integers."""
+def build_module(name):
     layers = torch.nn.Sequential(
         torch.nn.Conv2d(1, 2, 3),
         torch.nn.BatchNorm2d(300),
         torch.nn.Conv1d(1, 2, 3),
-        torch.nn.Linear(1, output_size),
+        torch.nn.Linear(1, 70_000),
     )
     return torch.nn.ModuleDict({name: layers})
 
 
 def test_later_pickle_of_a_module_or_with_renamed_tensors_is_refused(tmp_path):
-    model, renamed, other = build_module("actor"), build_module("policy"), build_module("critic", 1)
+    model, renamed = build_module("actor"), build_module("policy")
     save_file(model.state_dict(), tmp_path / "model.safetensors")
     os.utime(tmp_path / "model.safetensors", (1, 1))
     with shardfold.LocalCluster(model.state_dict(), [1], coordinators=1, aggregators=2) as cluster:
@@ -72,7 +72,7 @@ def test_later_pickle_of_a_module_or_with_renamed_tensors_is_refused(tmp_path):
             save_archive(saved, tmp_path)
             with pytest.raises(shardfold.InvalidInputError, match=r"trained\.pt is newer"):
                 client.submit(tmp_path, round)
-        save_archive([other, other.state_dict(), torch.optim.Adam(model.named_parameters())], tmp_path)
+        save_archive({"epoch": 3, "losses": torch.ones(100)}, tmp_path)
         assert client.submit(tmp_path, round)["round"] == round
 
 
@@ -102,7 +102,7 @@ def test_later_save_in_the_original_format_of_transformers_is_refused(tmp_path):
         ("trained.pkl", {"_use_new_zipfile_serialization": False, "pickle_protocol": 5}),
     ],
 )
-def test_later_pickle_is_recognized_by_its_content(tmp_path, name, options):
+def test_later_pickle_is_refused_under_any_name(tmp_path, name, options):
     model = torch.nn.Sequential(*(torch.nn.Linear(2, 2) for _ in range(50)))
     weights, state = get_state_dict(model, torch.optim.Adam(model.parameters()))
     save_file(weights, tmp_path / "model.safetensors")
@@ -116,12 +116,16 @@ def test_later_pickle_is_recognized_by_its_content(tmp_path, name, options):
                 client.submit(tmp_path, round)
 
         path = tmp_path / name
-        for saved in [{"optimizer": state, "model": weights}, {"0.bias": weights["0.bias"]}, model, renamed]:
+        for saved in [
+            {"optimizer": state, "model": weights},
+            dict(list(weights.items())[:20]),
+            model,
+            renamed,
+        ]:
             torch.save(saved, path, **options)
             expect_refusal()
             os.truncate(path, path.stat().st_size - 30)
             expect_refusal()
         path.write_bytes(pickle.dumps(weights))
         expect_refusal()
-        torch.save(state, path, **options)
-        assert client.submit(tmp_path, round)["round"] == round
+        assert client.submit(tmp_path / "model.safetensors", round)["round"] == round

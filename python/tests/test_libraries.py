@@ -1,8 +1,10 @@
 """Fetch, load, train, save and submit in one directory, with the libraries that own its file names."""
 
+import functools
 import json
 import os
 
+import accelerate
 import diffusers
 import peft
 import pytest
@@ -131,26 +133,127 @@ def test_later_pickle_file_is_refused(library, tmp_path):
         cluster.connect_site(1).submit(tmp_path, 1)
 
 
-@pytest.mark.parametrize(
-    ("model_type", "options"),
-    [
-        ("mixtral", {"num_local_experts": 2}),
-        ("qwen3_moe", {"num_experts": 2, "num_experts_per_tok": 1, "moe_intermediate_size": 8}),
-    ],
-)
-def test_advice_for_fused_experts_works(tmp_path, model_type, options):
-    model = build_transformer(model_type, **options)
-    model.save_pretrained(tmp_path / "split")
+EXPERT_OPTIONS = {
+    "mixtral": {"num_local_experts": 11},
+    "qwen3_moe": {"num_experts": 11, "num_experts_per_tok": 2, "moe_intermediate_size": 8},
+    "phimoe": {"num_local_experts": 3},
+}
+
+
+def run_trainer(model, output_directory, max_steps):
+    """Resumes from the last checkpoint, if there is one, and returns the weights before the first step."""
+    initial_weights = {}
+
+    class StartRecorder(transformers.TrainerCallback):
+        def on_train_begin(self, *_arguments, **_options):
+            initial_weights.update(copy_weights(model))
+
+    arguments = transformers.TrainingArguments(
+        output_directory, max_steps=max_steps, save_steps=1, report_to=[], disable_tqdm=True, use_cpu=True
+    )
+    dataset = [{"input_ids": tokens, "labels": tokens} for tokens in torch.randint(0, 64, (32, 8))]
+    trainer = transformers.Trainer(model, arguments, train_dataset=dataset, callbacks=[StartRecorder()])
+    trainer.train(resume_from_checkpoint=max_steps > 1)
+    return initial_weights
+
+
+@pytest.mark.parametrize("model_type", EXPERT_OPTIONS)
+def test_trainer_resumes_and_submits_a_mixture_of_experts(tmp_path, model_type):
+    """Phi-MoE's files also rename its router, so it follows the refusal's advice."""
+
+    def build_model():
+        model = build_transformer(model_type, **EXPERT_OPTIONS[model_type])
+        if model_type == "phimoe":
+            model.save_pretrained = functools.partial(model.save_pretrained, save_original_format=False)
+        return model
+
+    base, model = build_model(), build_model()
+    base.save_pretrained(tmp_path / "base", save_original_format=False)
+    run_trainer(build_model(), tmp_path / "site", 1)
+    with start_cluster(tmp_path / "base") as cluster:
+        operator, client = cluster.connect_operator(), cluster.connect_site(1)
+        if model_type == "phimoe":
+            base.save_pretrained(tmp_path / "renamed", save_original_format=True)
+            with pytest.raises(shardfold.LayoutMismatchError, match=r"Trainer.*functools\.partial"):
+                operator.publish(tmp_path / "renamed")
+        operator.publish(tmp_path / "base")
+        client.fetch(tmp_path / "site/checkpoint-1")
+        assert_same_tensors(run_trainer(model, tmp_path / "site", 2), copy_weights(base))
+        client.submit(tmp_path / "site/checkpoint-2", operator.open_round([1], min_sites=1)["round"])
+        assert_same_tensors(operator.fetch_state_dict()[1], copy_weights(model))
+
+
+@pytest.mark.parametrize("freeze", [[], ["*.experts.*"]])
+def test_separate_experts_are_read_as_fused_tensors(tmp_path, freeze):
+    model = build_transformer("mixtral", **EXPERT_OPTIONS["mixtral"])
     model.save_pretrained(tmp_path / "fused", save_original_format=False)
+    train_model(model)
+    model.save_pretrained(tmp_path / "separate", **SHARDED)
     with start_cluster(tmp_path / "fused") as cluster:
         operator = cluster.connect_operator()
-        with pytest.raises(shardfold.LayoutMismatchError, match=r"experts.*save_original_format=False"):
-            operator.publish(tmp_path / "split")
-        train_model(model)
-        operator.publish(model.state_dict())
-        operator.fetch(tmp_path / "split")
-    loaded = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "split")
+        operator.publish(tmp_path / "fused", freeze=freeze)
+        operator.publish(tmp_path / "separate")
+        operator.fetch(tmp_path / "separate")
+        loaded = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "separate")
+        assert_same_tensors(loaded.state_dict(), model.state_dict())
+        model.save_pretrained(tmp_path / "incomplete")
+        tensors = safetensors.torch.load_file(tmp_path / "incomplete/model.safetensors")
+        del tensors["model.layers.0.block_sparse_moe.experts.7.w3.weight"]
+        with pytest.raises(shardfold.LayoutMismatchError, match=r"lacks .*experts\.7\.w3"):
+            operator.publish(tensors)
+
+
+@pytest.mark.parametrize("model_type", ["mixtral", "qwen3_moe"])
+def test_separate_experts_are_fused_in_a_trainer_checkpoint(tmp_path, model_type):
+    base, earlier, model = (build_transformer(model_type, **EXPERT_OPTIONS[model_type]) for _ in range(3))
+    base.save_pretrained(tmp_path / "base")
+    run_trainer(earlier, tmp_path / "site", 1)
+    with start_cluster(tmp_path / "base") as cluster:
+        operator, client = cluster.connect_operator(), cluster.connect_site(1)
+        operator.publish(tmp_path / "base")
+        for _ in range(2):
+            client.fetch(tmp_path / "site/checkpoint-1")
+        assert_same_tensors(run_trainer(model, tmp_path / "site", 2), copy_weights(base))
+        client.submit(tmp_path / "site/checkpoint-2", operator.open_round([1], min_sites=1)["round"])
+        client.fetch(tmp_path / "site/checkpoint-2")
+    loaded = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "site/checkpoint-2")
     assert_same_tensors(loaded.state_dict(), model.state_dict())
+    assert_same_tensors(run_trainer(earlier, tmp_path / "site", 3), copy_weights(model))
+
+
+def test_experts_of_another_architecture_are_not_fetched_into_a_trainer_checkpoint(tmp_path):
+    model = build_transformer("phimoe", **EXPERT_OPTIONS["phimoe"])
+    model.save_pretrained(tmp_path / "base")
+    run_trainer(model, tmp_path / "site", 1)
+    with start_cluster(tmp_path / "base") as cluster:
+        operator, client = cluster.connect_operator(), cluster.connect_site(1)
+        operator.publish(tmp_path / "base")
+        with pytest.raises(shardfold.InvalidInputError, match=r"Trainer would resume.*--new-layout"):
+            client.fetch(tmp_path / "site/checkpoint-1")
+        client.fetch(tmp_path / "base")
+        model.save_pretrained(tmp_path / "fused", save_original_format=False)
+        operator.publish(tmp_path / "fused", new_layout=True)
+        with pytest.raises(shardfold.InvalidInputError, match=r"would delete .*moe\.gate\.weight"):
+            client.fetch(tmp_path / "site/checkpoint-1")
+        (tmp_path / "site/checkpoint-1/model.safetensors").unlink()
+        client.fetch(tmp_path / "site/checkpoint-1")
+    resumed = build_transformer("phimoe", **EXPERT_OPTIONS["phimoe"])
+    assert_same_tensors(run_trainer(resumed, tmp_path / "site", 2), copy_weights(model))
+
+
+def test_state_of_accelerate_is_no_later_save(library, tmp_path):
+    cluster, build_model, _ = library
+    model, accelerator = build_model(), accelerate.Accelerator(cpu=True)
+    optimizer = torch.optim.Adam(model.parameters())
+    accelerator.prepare(optimizer, torch.optim.lr_scheduler.StepLR(optimizer, 1))
+    train_model(model)
+    optimizer.step()
+    model.save_pretrained(tmp_path)
+    for path in tmp_path.iterdir():
+        os.utime(path, (1, 1))
+    accelerator.save_state(tmp_path)
+    assert {"optimizer.bin", "scheduler.bin", "random_states_0.pkl"} < set(os.listdir(tmp_path))
+    assert cluster.connect_operator().publish(tmp_path)["is_committed"]
 
 
 def test_advice_for_a_published_file_with_extra_buffers_works(tmp_path):
@@ -164,3 +267,16 @@ def test_advice_for_a_published_file_with_extra_buffers_works(tmp_path):
     model.save_pretrained(tmp_path, save_original_format=False)
     with start_cluster(tmp_path) as cluster:
         assert cluster.connect_operator().publish(model.state_dict())["is_committed"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N233: Trainer skips renamed tensors as it resumes"
+)
+def test_trainer_resumes_from_a_model_with_the_saved_names(tmp_path):
+    base, earlier, model = (build_transformer("granitemoe", num_local_experts=2) for _ in range(3))
+    base.save_pretrained(tmp_path / "base")
+    run_trainer(earlier, tmp_path / "site", 1)
+    with start_cluster(tmp_path / "base") as cluster:
+        cluster.connect_operator().publish(tmp_path / "base")
+        cluster.connect_site(1).fetch(tmp_path / "site/checkpoint-1")
+    assert_same_tensors(run_trainer(model, tmp_path / "site", 2), copy_weights(base))

@@ -17,7 +17,7 @@ use tokio::sync::OnceCell;
 
 use crate::archive;
 use crate::client::{Client, expect_response};
-use crate::files::{TensorSet, iterate_tied_names};
+use crate::files::{TensorSet, find_stored_parts, iterate_tied_names};
 use crate::parallel::run_blocking;
 use crate::source::{RangeSource, Update};
 
@@ -138,6 +138,7 @@ pub(crate) fn append_frozen_tensors(
     }
     let is_given = |tensor: &&TensorSpec| {
         iterate_tied_names(&tensor.name, [metadata, &layout.metadata]).any(|name| names.contains(name))
+            || find_stored_parts(tensor, &|name| names.contains(name)).is_some()
     };
     let mut extended = layout.clone();
     extended.tensors.extend(model.frozen.iter().flat_map(|frozen| &frozen.layout.tensors).filter(is_given).cloned());

@@ -37,7 +37,7 @@ pub(super) fn has_layout(path: &Path, layout: &Layout) -> bool {
     if is_flat_file(path) {
         return layout.tensors.iter().all(|tensor| tensor.dtype == stored.tensors[0].dtype);
     }
-    stored.compute_id() == layout.compute_id() && stored.metadata == layout.metadata && !needs_replacement(path)
+    stored.compute_id() == layout.compute_id() && stored.metadata == layout.metadata && !needs_replacement(path, layout)
 }
 
 /// Local bytes in the layout of a result.

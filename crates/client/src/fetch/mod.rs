@@ -173,8 +173,12 @@ impl Client {
         let (path, layout, round) = (output.to_owned(), result.layout.clone(), result.round);
         let skipped = result.model.frozen.clone().filter(|_| result.is_skipping_frozen());
         let output_lock = lock_output(output).await;
+        let check_tensors = {
+            let (path, layout) = (path.clone(), layout.clone());
+            move || check_replaced_tensors(&path, &layout, skipped.as_ref().map(|frozen| &*frozen.layout))
+        };
+        run_blocking(check_tensors.clone()).await?;
         let open_output = move || {
-            check_replaced_tensors(&path, &layout, skipped.as_ref().map(|frozen| &*frozen.layout))?;
             let mut staged = StagedOutput::open(&path, &layout, round, content_id)?;
             staged.output_lock = Some(output_lock);
             Ok(staged)
@@ -197,8 +201,9 @@ impl Client {
         let _cancel_on_drop = cancellation.clone().drop_guard();
         run_blocking(move || {
             let is_current = is_written == Ok(false);
-            let outcome =
-                is_written.and_then(|is_written| if is_written { staged.commit(&cancellation) } else { Ok(()) });
+            // The caller may have saved other tensors during the download.
+            let commit_output = || check_tensors().and_then(|()| staged.commit(&cancellation));
+            let outcome = is_written.and_then(|is_written| if is_written { commit_output() } else { Ok(()) });
             if is_current || outcome.as_ref().is_err_and(|error| !error.code.is_retryable()) {
                 staged.discard();
             }

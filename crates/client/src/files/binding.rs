@@ -9,6 +9,7 @@ use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::layout::{Layout, TensorSpec};
 
+use super::experts::convert_to_stored_layout;
 use super::extents::{ExtentMap, ExtentSource};
 use super::tensor_set::{StoredTensor, TensorSet};
 use super::{FLAT_TENSOR_NAME, format_list};
@@ -17,15 +18,17 @@ use crate::source::RangeSource;
 const COMPARISON_CHUNK_BYTES: u64 = 64 << 10;
 /// An unexpected matrix is compared only with those that have this many of its first bytes.
 const PREFIX_BYTES: u64 = 4 << 10;
-pub(super) const WRAPPER_ATTRIBUTES: [&str; 4] =
-    ["module", "_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"];
+const WRAPPER_ATTRIBUTES: [&str; 4] = ["module", "_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"];
 const UNWRAP_ADVICE: &str = "torch.distributed.checkpoint.state_dict.get_model_state_dict(model) returns the names \
                              without the wrappers of torch.compile, DistributedDataParallel and activation checkpointing";
 /// Published files hold these buffers, and the state dicts of current transformers do not.
 const UNSAVED_BUFFER_SUFFIXES: [&str; 6] =
     [".attn.bias", ".attention.bias", ".masked_bias", ".causal_mask", ".position_ids", ".inv_freq"];
+const TIED_EMBEDDING_SUFFIXES: [&str; 2] = ["lm_head.weight", "embed_tokens.weight"];
 const RECREATE_ADVICE: &str = "load the model, and create the cluster from the output of \
                                model.save_pretrained(DIR, save_original_format=False)";
+const LIVE_NAMES_ADVICE: &str = "save updates the same way, which Trainer does after model.save_pretrained = \
+                                 functools.partial(model.save_pretrained, save_original_format=False)";
 
 pub(super) struct Matches<'a> {
     /// One for each of the model's tensors.
@@ -65,9 +68,11 @@ impl TensorSet {
     ///
     /// A tied tensor may be stored once or under each name, whichever the model does. The tie must be evident: from
     /// shared memory, from the metadata that `safetensors.torch.save_model` writes, or from equal matrices.
+    /// The experts that the model fuses may be separate tensors.
     pub fn bind(self, model: &Layout) -> Result<Arc<dyn RangeSource>> {
+        let model = convert_to_stored_layout(model, |name| self.find_tensor(name).is_some());
         let mut extents = ExtentMap::default();
-        for tensor in self.match_tensors(model, false)?.bound {
+        for tensor in self.match_tensors(&model, false)?.bound {
             extents.append(tensor.location, tensor.spec.byte_count);
         }
         Ok(Arc::new(ExtentSource { storages: self.storages, extents }))
@@ -109,6 +114,22 @@ impl TensorSet {
             return Err(Error::new(ErrorCode::LayoutMismatch, message));
         }
         Ok(Matches { bound, copies })
+    }
+
+    /// Returns the names of the other tensors that the set's metadata ties to one for which `is_selected` holds, or that are
+    /// a language model's copies of such an embedding. Any other equal matrix can be a separate one that is not trained yet.
+    pub(super) fn list_tied_names(&self, is_selected: impl Fn(&str) -> bool) -> Result<HashSet<&String>> {
+        let (selected, others): (Vec<_>, Vec<_>) =
+            self.tensors.iter().partition(|tensor| is_selected(&tensor.spec.name));
+        let (candidates, mut names) = (self.index_matrices(&selected, &others)?, HashSet::new());
+        for tensor in others {
+            let is_alias = |(alias, stored): (&String, &String)| *stored == tensor.spec.name && is_selected(alias);
+            let is_embedding = TIED_EMBEDDING_SUFFIXES.iter().any(|suffix| tensor.spec.name.ends_with(suffix));
+            if self.metadata.iter().any(is_alias) || is_embedding && self.is_duplicate(tensor, &candidates)? {
+                names.insert(&tensor.spec.name);
+            }
+        }
+        Ok(names)
     }
 
     /// Finds the stored tensor that is tied to `name`.
@@ -182,6 +203,10 @@ fn find_tied_index(name: &str, model: &Layout) -> Option<usize> {
     model.tensors.iter().position(|tensor| tensor.name == *stored_name)
 }
 
+pub(super) fn is_unsaved_buffer(name: &str) -> bool {
+    UNSAVED_BUFFER_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+}
+
 fn get_type(tensor: &TensorSpec) -> (&str, &[u64]) {
     (&tensor.dtype, &tensor.shape)
 }
@@ -234,9 +259,7 @@ impl Differences<'_> {
                 "the update's names lack the prefix {prefix:?}; submit the outer module, or {RECREATE_ADVICE}"
             );
         }
-        let are_buffers = |tensors: &[&TensorSpec]| {
-            tensors.iter().all(|tensor| UNSAVED_BUFFER_SUFFIXES.iter().any(|suffix| tensor.name.ends_with(suffix)))
-        };
+        let are_buffers = |tensors: &[&TensorSpec]| tensors.iter().all(|tensor| is_unsaved_buffer(&tensor.name));
         let cause = if is_flat(&self.unexpected) {
             "the update is a flat vector, and the model has named tensors"
         } else if is_flat(&self.missing) {
@@ -248,8 +271,10 @@ impl Differences<'_> {
         } else if !self.changed.is_empty() {
             "the update was saved in a different precision; cast it to the model's dtype"
         } else if has_name_part(&self.missing, "experts.") && has_name_part(&self.unexpected, "experts.") {
-            "transformers fuses a layer's experts in memory, and save_pretrained splits them by default; pass \
-             save_original_format=False to save_pretrained, for the cluster's model and for each saved update"
+            return format!(
+                "transformers fuses a layer's experts in memory, and save_pretrained splits them by default; \
+                 {RECREATE_ADVICE}; {LIVE_NAMES_ADVICE}"
+            );
         } else if self.unexpected.is_empty() && are_buffers(&self.missing) {
             return format!("the model's file has buffers that the library no longer keeps; {RECREATE_ADVICE}");
         } else if self.unexpected.is_empty() {
@@ -263,7 +288,7 @@ impl Differences<'_> {
         } else {
             return format!(
                 "a different architecture, or a library that renames tensors when it loads a file; for the latter, \
-                 {RECREATE_ADVICE}"
+                 {RECREATE_ADVICE}; {LIVE_NAMES_ADVICE}"
             );
         };
         cause.into()

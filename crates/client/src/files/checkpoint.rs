@@ -8,11 +8,11 @@ mod later_saves;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use shardfold_core::error::{Error, Result};
 use shardfold_core::layout::Layout;
 
+use super::experts::{FUSABLE_MODEL_TYPES, find_separate_expert, fuse_experts};
 use super::formats::parse_index;
 use super::tensor_set::{read_index, read_index_bytes, read_tensor_entries};
 use super::{build_file_error, format_list};
@@ -22,9 +22,7 @@ const PEFT_STEM: &str = "adapter_model";
 const DIFFUSERS_STEM: &str = "diffusion_pytorch_model";
 /// Stands for the stems of the files that `torch.distributed.checkpoint` writes, one set for each rank.
 const RANK_FILES_STEM: &str = "shard-*-model";
-const PICKLE_STEMS: [&str; 4] = ["pytorch_model", TRANSFORMERS_STEM, PEFT_STEM, DIFFUSERS_STEM];
-const MODEL_CARD_NAME: &str = "README.md";
-pub(super) const PEFT_WEIGHTS_NAME: &str = "adapter_model.safetensors";
+const PRECISION_VARIANTS: [&str; 3] = ["fp16", "bf16", "fp32"];
 const PEFT_CONFIG_NAME: &str = "adapter_config.json";
 const PEFT_TENSOR_PREFIX: &str = "base_model.model.";
 /// Some adapters also have tensors that belong to no layer of the model.
@@ -85,6 +83,11 @@ impl Checkpoint {
     fn has_library_stem(&self) -> bool {
         let base = self.stem.split('.').next().unwrap_or_default();
         [TRANSFORMERS_STEM, PEFT_STEM, DIFFUSERS_STEM, RANK_FILES_STEM].contains(&base)
+    }
+
+    /// Returns whether the stem is one such as `model.backup` or `model.ema`, whose values are not the model's.
+    fn has_custom_variant(&self) -> bool {
+        self.stem.split_once('.').is_some_and(|(_, variant)| !PRECISION_VARIANTS.contains(&variant))
     }
 
     /// Version 0.1.0 wrote its index under the name that transformers uses, whichever library owned the directory.
@@ -210,17 +213,6 @@ impl CheckpointDirectory {
         }
     }
 
-    /// PEFT saves the model card, and then the weights and the configuration of each adapter. `fetch` writes only weights.
-    pub fn is_last_peft_save(&self) -> bool {
-        let saved_at = self.get_modified_at(PEFT_WEIGHTS_NAME);
-        self.get_modified_at(MODEL_CARD_NAME).is_some_and(|started_at| Some(started_at) <= saved_at)
-            && self.get_modified_at(PEFT_CONFIG_NAME).is_none_or(|ended_at| Some(ended_at) >= saved_at)
-    }
-
-    fn get_modified_at(&self, name: &str) -> Option<SystemTime> {
-        self.path.join(name).metadata().and_then(|status| status.modified()).ok()
-    }
-
     pub fn has_unlisted_shards(&self) -> bool {
         self.select_checkpoint().is_ok_and(|checkpoint| {
             let listed_names: BTreeSet<_> = checkpoint.weight_map.values().collect();
@@ -289,9 +281,12 @@ impl CheckpointDirectory {
         Ok(names)
     }
 
-    /// Returns whether `fetch` is known to have written the checkpoint. A library's save may have renamed its tensors.
-    pub fn is_fetched(&self) -> bool {
-        self.checkpoints.iter().any(|found| found.is_index_fetched && found.single_name.is_none())
+    /// Returns the names of the tensors that `fetch` is known to have written. A single file has no such record.
+    pub fn list_fetched_tensors(&self) -> HashSet<&String> {
+        let is_fetched =
+            |found: &&Checkpoint| (found.is_index_fetched || found.has_tagged_index()) && found.single_name.is_none();
+        let entries = self.checkpoints.iter().filter(is_fetched).flat_map(|found| &found.weight_map);
+        entries.filter(|(_, file_name)| parse_shard_name(file_name).is_some()).map(|(name, _)| name).collect()
     }
 
     /// Returns a library's `.bin` file that holds the same kind of model as `layout`.
@@ -313,14 +308,10 @@ impl CheckpointDirectory {
                         holders.push(found);
                     }
                 }
-                let has_config = self.file_names.iter().any(|name| name.ends_with("config.json"));
                 match *holders {
                     [] => return Ok(None),
-                    // Without a configuration file, the one file may as well be an update that the caller keeps.
-                    [Checkpoint { single_name: Some(name), index_name: None, .. }] if !has_config => {
-                        format!("{name} holds the model's tensors; name that file to replace it, or another directory")
-                    }
-                    [checkpoint] => return Ok(Some(checkpoint)),
+                    [checkpoint] if self.is_configured(checkpoint) => return Ok(Some(checkpoint)),
+                    [checkpoint] => return Err(self.build_unnamed_file_error(checkpoint)),
                     _ => return Err(self.build_ambiguity_error(&holders)),
                 }
             }
@@ -328,6 +319,9 @@ impl CheckpointDirectory {
                 "it has one file for each rank; fetch into another directory, and load that with \
                  HuggingFaceStorageReader"
                     .into()
+            }
+            [checkpoint] if checkpoint.has_custom_variant() && !self.is_configured(checkpoint) => {
+                return Err(self.build_unnamed_file_error(checkpoint));
             }
             [checkpoint] => {
                 let names = self.read_tensor_names(checkpoint)?;
@@ -348,6 +342,48 @@ impl CheckpointDirectory {
             }
             _ => return Err(self.build_ambiguity_error(&library)),
         };
+        Err(build_file_error(&self.path, cause))
+    }
+
+    /// Returns whether `config.json` makes transformers load `checkpoint`.
+    fn is_configured(&self, checkpoint: &Checkpoint) -> bool {
+        let configured_path = self.read_config()["transformers_weights"].as_str().map(|name| self.path.join(name));
+        configured_path == checkpoint.get_entry_name().map(|name| self.path.join(name))
+    }
+
+    /// `checkpoint` may be a backup, or the file that the caller loads. So the result can go neither over it nor beside it.
+    fn build_unnamed_file_error(&self, checkpoint: &Checkpoint) -> Error {
+        let name = checkpoint.get_entry_name().expect("the checkpoint is loadable");
+        let advice = if checkpoint.is_sharded() { "move that checkpoint" } else { "name that file to replace it" };
+        let cause = format!(
+            "{name} holds tensors under another file name than a library's; {advice}, or name another file or directory"
+        );
+        build_file_error(&self.path, cause)
+    }
+
+    /// Returns `layout` with fused experts if the directory is a checkpoint of Trainer, which resumes without separate ones
+    /// and only logs a warning. Returns `None` if `layout` is written as it is.
+    pub fn select_fused_layout(&self, layout: &Layout) -> Result<Option<Layout>> {
+        let Some(name) = find_separate_expert(layout).filter(|_| self.file_names.contains("trainer_state.json")) else {
+            return Ok(None);
+        };
+        // Experts are fused from version 5 on, except by a repository's own code.
+        let config = self.read_config();
+        let version = config["transformers_version"].as_str().unwrap_or_default();
+        let major_version = version.split('.').next().and_then(|text| text.parse::<u32>().ok());
+        if major_version < Some(5) || config.get("auto_map").is_some() {
+            return Ok(None);
+        }
+        if FUSABLE_MODEL_TYPES.contains(&config["model_type"].as_str().unwrap_or_default())
+            && let Some(fused) = fuse_experts(layout)
+        {
+            return Ok(Some(fused));
+        }
+        let cause = format!(
+            "Trainer would resume from it without the separate experts of the cluster's model, such as {name:?}; fetch \
+             into another directory and call from_pretrained, or have the operator publish the output of \
+             model.save_pretrained(DIR, save_original_format=False) with --new-layout"
+        );
         Err(build_file_error(&self.path, cause))
     }
 
@@ -428,7 +464,7 @@ pub(super) fn find_common_name<'a>(names: &'a [String], layout: &'a Layout) -> O
 }
 
 /// Yields `a.b.c`, `b.c` and `c`.
-pub(super) fn iterate_name_suffixes(name: &str) -> impl Iterator<Item = &str> {
+fn iterate_name_suffixes(name: &str) -> impl Iterator<Item = &str> {
     std::iter::successors(Some(name), |name| Some(name.split_once('.')?.1))
 }
 

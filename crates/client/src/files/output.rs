@@ -10,6 +10,7 @@ use shardfold_core::layout::{Layout, TensorSpec};
 
 use super::build_file_error;
 use super::checkpoint::{CheckpointDirectory, OutputNames, check_overriding_index, format_shard_name};
+use super::experts::split_extents;
 use super::extents::{ExtentMap, Location};
 use super::formats::{self, ParseResult};
 use super::tensor_set::get_extension;
@@ -59,14 +60,21 @@ impl OutputPlan {
         } else if path.exists() && !path.is_dir() {
             Err("it is not a directory, and its name does not end in .safetensors, .npy or .f32".into())
         } else {
-            let (stem, names) = CheckpointDirectory::scan(path)?.select_output(layout)?;
+            let directory = CheckpointDirectory::scan(path)?;
+            let (stem, names) = directory.select_output(layout)?;
+            let fused_layout = directory.select_fused_layout(layout)?;
+            let written = fused_layout.as_ref().unwrap_or(layout);
             plan.checkpoint_stem = Some(stem.clone());
-            match names {
-                OutputNames::Single(name) => plan.add_safetensors(name, &layout.tensors, layout),
+            let planned = match names {
+                OutputNames::Single(name) => plan.add_safetensors(name, &written.tensors, written),
                 OutputNames::Sharded { index_name, listed_names } => {
-                    plan.add_shards(layout, round, &stem, index_name, &listed_names)
+                    plan.add_shards(written, round, &stem, index_name, &listed_names)
                 }
+            };
+            if let (Ok(()), Some(fused)) = (&planned, &fused_layout) {
+                plan.extents = split_extents(layout, fused, &plan.extents);
             }
+            planned
         };
         planned.map(|()| plan).map_err(|cause| build_file_error(path, cause))
     }

@@ -248,9 +248,7 @@ fn keep_the_file_names_of_a_directory() {
         ("model.INDEX>TAGGED model.ST", "model.ST"),
         ("model.INDEX>model.ST model.ST", "model.ST"),
         ("model.ST update.ST", "model.ST update.ST"),
-        ("config.json weights.ST", "config.json weights.ST"),
-        ("own.INDEX>part.ST part.ST", "own-00001-of-10007.ST own.INDEX"),
-        ("model.ST.index.ema.json>a.ST a.ST", "model.ema-00001-of-10007.ST model.ST.index.ema.json"),
+        ("model.ST.index.bf16.json>a.ST a.ST", "model.bf16-00001-of-10007.ST model.ST.index.bf16.json"),
         (
             "model.INDEX>model-00001-of-00001.ST model-00001-of-00001.ST model-00007-of-00009.ST model.ST",
             "model-00001-of-10007.ST model.INDEX",
@@ -298,9 +296,13 @@ fn refuse_ambiguous_directories_and_change_nothing() {
 #[test]
 fn refuse_to_replace_an_update_or_a_base_model() {
     let (tensors, adapter) = (build_mixed_tensors(10), [build_tensor("base_model.model.lora_A", Dtype::F32, &[2], 1)]);
-    for (name, result, cause) in
-        [("update.safetensors", &tensors[..], "name that file"), ("model.safetensors", &adapter, "PEFT adapter")]
-    {
+    for (name, result, cause) in [
+        ("update.safetensors", &tensors[..], "name that file"),
+        ("config.json weights.safetensors", &tensors, "name that file"),
+        ("own.safetensors.index.json>part.safetensors part.safetensors", &tensors, "move that checkpoint"),
+        ("model.safetensors.index.ema.json>a.safetensors a.safetensors", &tensors, "move that checkpoint"),
+        ("model.safetensors", &adapter, "PEFT adapter"),
+    ] {
         let directory = create_directory(name, &tensors);
         let error = StagedOutput::check_path(directory.path(), &build_layout(result)).unwrap_err();
         assert!(error.message.contains(cause), "{error}");
