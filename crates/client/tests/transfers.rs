@@ -167,13 +167,12 @@ async fn wait_for_the_busy_holder_of_a_slice_whose_other_copy_is_corrupt() {
     tokio::join!(async { fixture.fetch_output(&FetchOptions::default()).await.unwrap() }, recovering);
 }
 
-/// N197, open: the corrupt holder uses up all attempts within seconds, while the intact one is silent.
 #[tokio::test]
-#[should_panic(expected = "no copy of slice")]
 async fn wait_for_the_silent_holder_of_a_slice_whose_other_copy_is_corrupt() {
     let fixture = Fixture::new([Fault::Corrupt, Fault::Silent, Fault::None, Fault::None]);
     let recovering = async {
-        tokio::time::sleep(Duration::from_secs(120)).await;
+        // The first stall takes 4 s, and the retries at the corrupt holder take 4 s more.
+        tokio::time::sleep(Duration::from_secs(20)).await;
         fixture.cluster.state.lock().faults[1] = Fault::None;
     };
     tokio::join!(async { fixture.fetch_output(&FetchOptions::default()).await.unwrap() }, recovering);

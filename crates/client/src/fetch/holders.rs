@@ -1,6 +1,6 @@
 //! Where a round's slices are, and how each holder has behaved. No I/O.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::time::Duration;
 
@@ -24,6 +24,9 @@ const MAX_OVERLOAD_BACKOFF: Duration = Duration::from_secs(3);
 /// A holder that reports to the leader, and whose connections time out or close, is probably busy. A firewall can cause
 /// the same errors, so the download still ends after this many times its timeout.
 const BUSY_TIMEOUT_FACTOR: u32 = 30;
+/// A holder is asked for a slice no more once it has sent this many wrong raw copies. A disk can misread an intact file.
+const MAX_CORRUPT_COPY_COUNT: u32 = 4;
+pub(super) const WRONG_COPY_CAUSE: &str = "its copy does not match the manifest's digest";
 
 pub(super) struct Holder {
     pub endpoint: Endpoint,
@@ -107,8 +110,8 @@ pub(super) struct Holders {
     listed: Vec<Vec<HolderIndex>>,
     /// The holders that refused a slice or sent it wrong.
     refusals: HashMap<(SliceIndex, HolderIndex), Failure>,
-    /// The holders whose raw copy of a slice did not match its digest.
-    corrupt_copies: HashSet<(SliceIndex, HolderIndex)>,
+    /// How often a holder's raw copy of a slice did not match its digest.
+    corrupt_copies: HashMap<(SliceIndex, HolderIndex), u32>,
 }
 
 impl Holders {
@@ -158,27 +161,35 @@ impl Holders {
     }
 
     pub fn record_corrupt_copy(&mut self, slice: SliceIndex, holder: HolderIndex) {
-        self.corrupt_copies.insert((slice, holder));
+        *self.corrupt_copies.entry((slice, holder)).or_default() += 1;
+    }
+
+    fn is_exhausted(&self, slice: SliceIndex, holder: HolderIndex) -> bool {
+        self.corrupt_copies.get(&(slice, holder)).is_some_and(|&count| count >= MAX_CORRUPT_COPY_COUNT)
     }
 
     /// Leaves out the holders that have just refused `slice`, and those with a corrupt copy while another may send it.
     pub fn list_usable(&self, slice: SliceIndex) -> Vec<HolderIndex> {
         let listed = &self.listed[slice.0 as usize];
-        let is_corrupt = |holder| self.corrupt_copies.contains(&(slice, holder));
+        let is_corrupt = |holder| self.corrupt_copies.contains_key(&(slice, holder));
         let is_healthy = |&holder: &HolderIndex| {
             !is_corrupt(holder) && !self.entries[holder].is_failing() && !self.refusals.contains_key(&(slice, holder))
         };
         let is_usable = |&holder: &HolderIndex| {
             self.refusals.get(&(slice, holder)).is_none_or(|failure| failure.last_at.elapsed() >= MAX_BACKOFF)
                 && !(is_corrupt(holder) && listed.iter().any(is_healthy))
+                && !self.is_exhausted(slice, holder)
         };
         listed.iter().copied().filter(is_usable).collect()
     }
 
-    /// Returns the cause once every holder of `slice` has failed for `timeout`, and none of them is busy.
+    /// Returns the cause once every holder of `slice` is exhausted or has failed for `timeout`, and none of them is busy.
     pub fn explain_outage(&self, slice: SliceIndex, timeout: Duration) -> Option<String> {
         let describe_failure = |&index: &HolderIndex| {
             let Holder { endpoint, failure, may_be_busy, down_since, .. } = &self.entries[index];
+            if self.is_exhausted(slice, index) {
+                return Some(format!("{} at {}: {WRONG_COPY_CAUSE}", endpoint.node, endpoint.address));
+            }
             let is_busy = *may_be_busy && down_since.is_none_or(|time| time.elapsed() < timeout);
             let connection_timeout = timeout.saturating_mul(if is_busy { BUSY_TIMEOUT_FACTOR } else { 1 });
             let failure = [(failure.as_ref(), connection_timeout), (self.refusals.get(&(slice, index)), timeout)]

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::FetchOptions;
 use super::caches::{list_caches, read_caches};
 use super::decoding::{Decoding, choose_format};
-use super::holders::STALL_TIMEOUT;
+use super::holders::{STALL_TIMEOUT, WRONG_COPY_CAUSE};
 use super::rate::{PeakRate, RecentBytes};
 use super::scheduler::Scheduler;
 use super::slices::{HolderIndex, Piece, SliceVerification};
@@ -41,7 +41,7 @@ pub(super) const PIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(READER_P
 /// The time between reports doubles between these bounds, because the leader learns most at the start.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(8);
-/// Enough for a corrupt copy, a read that mixed it with a good one, and a repair that is still under way.
+/// From this many mismatches of a slice on, one with several sources ends the download. `Holders` limits those with one.
 const MAX_MISMATCH_COUNT: u32 = 5;
 
 /// Where a result goes, and what the reader already has.
@@ -304,16 +304,14 @@ impl Transfer {
                     suspects.into_iter().for_each(|holder| self.record_wrong_copy(&mut scheduler, slice, holder));
                     self.staged.as_ref().map_or(Ok(()), |staged| staged.record_slice(slice))?;
                 }
-                SliceVerification::Mismatch { source } => {
-                    if let Some(holder) = source {
-                        // The first attempt can also fail because of the object, the codec or the reference.
-                        if attempt > 0 {
-                            scheduler.holders.record_corrupt_copy(slice, holder);
-                        }
-                        self.record_wrong_copy(&mut scheduler, slice, holder);
+                SliceVerification::Mismatch { source: Some(holder) } => {
+                    // The first attempt can also fail because of the object, the codec or the reference.
+                    if attempt > 0 {
+                        scheduler.holders.record_corrupt_copy(slice, holder);
                     }
-                    self.check_attempt(slice, attempt)?;
+                    self.record_wrong_copy(&mut scheduler, slice, holder);
                 }
+                SliceVerification::Mismatch { source: None } => self.check_attempt(slice, attempt)?,
             }
         }
         Ok(())
@@ -333,7 +331,7 @@ impl Transfer {
             endpoint.node
         );
         self.start_scrub(slice, endpoint);
-        scheduler.record_refusal(slice, holder, "its copy does not match the manifest's digest".into());
+        scheduler.record_refusal(slice, holder, WRONG_COPY_CAUSE.into());
     }
 
     fn check_attempt(&self, slice: SliceIndex, attempt: u32) -> Result<()> {
