@@ -102,6 +102,7 @@ async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
                 let disk_bytes = disk_bytes.saturating_sub(pending_bytes);
                 round.fold.handle_disk_space(if round.disk_filled_at.is_some() { 0 } else { disk_bytes });
             }
+            state.index.cold.quarantined_keys = state.quarantine.list_reported_keys(&state.retention);
             AggregatorReport {
                 holder: holder.clone(),
                 sequence,
@@ -161,6 +162,7 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
     state.retention.apply_assignment(&assignment, live_names);
     state.index.delete_garbage(|name| state.retention.is_garbage(name));
     assignment.surplus_sums.iter().for_each(|key| state.index.delete_sum(key));
+    state.quarantine.delete_unneeded_files(&state.retention, &assignment.replaced_sums);
     state.cursor = assignment.cursor;
     node.downloads.set_round_live(state.round.is_some());
     if node.step_order.borrow().as_deref() != assignment.step.as_ref() {

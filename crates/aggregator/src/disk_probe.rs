@@ -24,7 +24,7 @@ pub async fn run_probes(node: Arc<Node>) {
         tokio::time::sleep(POLL_INTERVAL).await;
         if node.directory.cold.has_too_many_unreadable_paths() {
             return node.record_disk_failure(&io::Error::other(
-                "too many files are unreadable; restart after a repair of the disk",
+                "too many files are damaged or unreadable; restart after a repair or replacement of the disk",
             ));
         }
         let failure = node.state.lock().disk_failure;

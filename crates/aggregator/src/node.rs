@@ -15,7 +15,7 @@ use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::Revocations;
 use shardfold_core::ids::TimelineId;
-use shardfold_core::protocol::assignment::AssignmentCursor;
+use shardfold_core::protocol::assignment::{AssignmentCursor, HeldSum};
 use shardfold_core::protocol::report::FileSystem;
 use shardfold_core::step::StepOrder;
 use shardfold_transport::{ControlClient, RateLimiter, TlsContext};
@@ -25,6 +25,7 @@ use crate::budget::{Budget, DISK_CHUNK_BYTES, choose_thread_count};
 use crate::buffer::{Buffer, BufferPool};
 use crate::copy::Copies;
 use crate::download::Downloads;
+use crate::quarantine::Quarantine;
 use crate::store::{DataDirectory, DiskLimitError, StoredSum, SumIndex};
 use crate::upload::state::{LiveRound, Uploads};
 use crate::upload::threads::UploadThreads;
@@ -83,6 +84,8 @@ pub struct State {
     /// The fold leaves this much disk space for copies, besides one for each of its own checkpoints.
     pub surplus_replica_bytes: u64,
     pub reported_at: Option<Instant>,
+    pub quarantine: Quarantine,
+    /// A directory that may have sums could not be listed.
     pub has_unreadable_sum: bool,
     /// The latest lost sums whose replacements have not been verified.
     pub lost_keys: BTreeSet<SumKey>,
@@ -269,6 +272,16 @@ impl State {
     pub fn request_verification(&mut self) {
         self.index.cold.unverified_round_count = self.index.cold.unverified_round_count.max(1);
         self.verification_signal.send_replace(());
+    }
+
+    /// Like `register_sum`, for a sum that the fold has not sealed.
+    pub fn register_copy(&mut self, stored: StoredSum) {
+        let HeldSum { key, digest, .. } = stored.sum;
+        if self.register_sum(stored)
+            && let Some(round) = &mut self.round
+        {
+            round.fold.handle_sum_added(key, digest);
+        }
     }
 
     /// Indexes a newly sealed sum, or deletes it if it became garbage meanwhile. Returns whether it is kept.

@@ -55,7 +55,8 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
     let mut state = node.state.lock();
 
     let limit_bytes = node.directory.compute_hot_limit_bytes();
-    let stored_bytes = node.directory.get_work_bytes() + state.index.count_hot_bytes(|_| true);
+    let stored_bytes =
+        node.directory.get_work_bytes() + state.index.count_hot_bytes(|_| true) + state.quarantine.count_hot_bytes();
 
     // Sockets hold at most the outstanding credit, and what downloads have queued.
     let credit_count = state.round.as_ref().map_or(0, |round| round.fold.count_requested_blocks());
@@ -81,7 +82,7 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
 /// The kept results are counted at each call, because the leader admits a round by the first report after a commit.
 pub fn count_available_disk_bytes(state: &State) -> u64 {
     let kept_bytes = state.index.count_hot_bytes(|name| state.retention.is_kept_result(name));
-    state.usage.disk_capacity_bytes.saturating_sub(kept_bytes)
+    state.usage.disk_capacity_bytes.saturating_sub(kept_bytes + state.quarantine.count_hot_bytes())
 }
 
 pub fn describe_resources(node: &Node, state: &State) -> Resources {
@@ -94,7 +95,7 @@ pub fn describe_resources(node: &Node, state: &State) -> Resources {
         is_spooling: fold.is_some_and(|fold| fold.is_spooling()),
         is_disk_failing: state.is_disk_failing(),
         is_disk_full: state.disk_failure.is_some_and(|failure| failure.is_full),
-        has_unreadable_sum: state.has_unreadable_sum,
+        has_unreadable_sum: state.has_unreadable_sum || state.quarantine.has_unreadable_file(),
         unreachable_peers: node.copies.list_unreachable_peers(),
         memory_limit_bytes: node.config.memory_limit,
         memory_bytes: state.usage.memory_bytes,

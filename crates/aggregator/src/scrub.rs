@@ -1,8 +1,7 @@
 //! Verifies stored sums against their digests: one at a reader's request, and all of them slowly in the background.
 //! All are verified at once after a start, a disk failure or a lost sum, and when the leader asks.
 //!
-//! A sum that fails leaves the index. The next report lacks it, and the leader orders a new copy. Its file is deleted
-//! only if it is proven wrong: one that cannot be read may be the last copy, and the next start tries it again.
+//! A sum that fails moves from the index to the quarantine. The next report lacks it, and the leader orders a new copy.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,16 +16,16 @@ use shardfold_core::ids::{RoundId, RoundSet};
 use tokio::sync::{mpsc, watch};
 
 use crate::budget::DISK_CHUNK_BYTES;
+use crate::cold::find_durable_sum;
 use crate::disk_probe::probe_disk;
 use crate::node::{Node, State};
-use crate::store::{StoredSum, SumReader, is_damage, is_read_failure};
+use crate::quarantine::QuarantinedFile;
+use crate::store::{FileLabel, StoredSum, SumReader, UnidentifiedFile, is_damage, is_read_failure};
 use crate::upload::dispatch::update_state;
 
 /// After each sum the scrubber rests this many times as long as it worked.
 const REST_FACTOR: u32 = 50;
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// How often a file is read again, at most, to get the same damage twice in a row.
-const MAX_REPEATED_READ_COUNT: usize = 3;
 /// The disk is failing once the fold has failed this often to read one intact sum.
 const MAX_FAILED_READ_COUNT: u32 = 10;
 const MAX_LOST_KEY_COUNT: usize = 256;
@@ -35,57 +34,29 @@ const CYCLE_PAUSE: Duration = Duration::from_secs(10);
 const START_FILE_COUNT: usize = 8192;
 const START_ROUND_COUNT: usize = 8;
 
-fn record_unreadable_sum(state: &mut State, path: &Path, error: &io::Error) {
-    tracing::warn!(?path, %error, "skipping an unreadable sum");
-    state.has_unreadable_sum = true;
+/// Returns whether `error` is about the file or its disk, rather than about this process or its release.
+fn is_file_error(error: &io::Error) -> bool {
+    is_damage(error) || is_read_failure(error)
 }
 
-/// Returns whether the file is gone. A disk that refuses may have caused the damage too, so the deletion is not repeated.
-fn delete_damaged_file(path: &Path) -> bool {
-    match std::fs::remove_file(path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => {
-            tracing::warn!(?path, %error, "cannot delete a file");
-            false
-        }
-        _ => true,
-    }
+async fn read_header(node: &Node, path: &Path) -> io::Result<StoredSum> {
+    let owned_path = path.to_owned();
+    let sum = node.run_disk_operation(move |staging| SumReader::open(&owned_path, true)?.read_header(staging)).await?;
+    Ok(StoredSum::from_file(&node.directory, sum, path.to_owned()))
 }
 
-/// Repeats `read` while `result` is damage, until two reads in a row report the same. A disk can return wrong bytes of an
-/// intact file, which may be the last copy. If the reads keep differing, the file counts as unreadable and is not deleted.
-async fn confirm_damage<T, F: Future<Output = io::Result<T>>>(
-    mut result: io::Result<T>,
-    read: impl Fn() -> F,
-) -> io::Result<T> {
-    let describe_damage =
-        |result: &io::Result<T>| result.as_ref().err().filter(|error| is_damage(error)).map(io::Error::to_string);
-    for _ in 0..MAX_REPEATED_READ_COUNT {
-        let Some(damage) = describe_damage(&result) else { return result };
-        result = read().await;
-        if describe_damage(&result).is_none_or(|repeated| repeated == damage) {
-            return result;
-        }
-    }
-    Err(rustix::io::Errno::IO.into())
-}
-
+/// Quarantines a file whose header is damaged or unreadable.
 async fn read_sum_file(node: &Arc<Node>, path: PathBuf) -> anyhow::Result<Option<StoredSum>> {
-    let read_header = || {
-        let path = path.clone();
-        node.run_disk_operation(move |staging| SumReader::open(&path, true)?.read_header(staging))
-    };
-    let result = match read_header().await {
-        // A failed disk may return wrong bytes of an intact file, which the next start must find.
-        Err(error) if is_damage(&error) && detect_disk_failure(node).await => Err(rustix::io::Errno::IO.into()),
-        result => confirm_damage(result, read_header).await,
+    let result = match read_header(node, &path).await {
+        Err(error) if is_file_error(&error) && !detect_disk_failure(node).await => read_header(node, &path).await,
+        result => result,
     };
     match result {
-        Ok(sum) => return Ok(Some(StoredSum::from_file(&node.directory, sum, path))),
-        Err(error) if is_damage(&error) => {
-            tracing::warn!(?path, %error, "deleting a damaged sum");
-            delete_damaged_file(&path);
+        Ok(stored) => return Ok(Some(stored)),
+        Err(error) if is_file_error(&error) => {
+            let file = QuarantinedFile::Unidentified(UnidentifiedFile::new(&node.directory, path));
+            node.state.lock().quarantine.insert_file(file, &error);
         }
-        Err(error) if is_read_failure(&error) => record_unreadable_sum(&mut node.state.lock(), &path, &error),
         Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
     }
     Ok(None)
@@ -93,7 +64,7 @@ async fn read_sum_file(node: &Arc<Node>, path: PathBuf) -> anyhow::Result<Option
 
 /// Version 0.1.0 left every kept round in `sums/`. Moves the oldest results to `cold/`, and returns the other files.
 async fn evict_oldest_files(node: &Arc<Node>) -> anyhow::Result<Vec<PathBuf>> {
-    let parse_round = |path: &Path| path.file_name()?.to_str()?.split('-').nth(1)?.parse::<RoundId>().ok();
+    let parse_round = |path: &Path| FileLabel::parse_path(path).map(|label| label.round);
     let (mut file_counts, mut file_count, mut last_evicted) = (BTreeMap::new(), 0, None);
     for path in node.directory.list_sum_files()? {
         *file_counts.entry(parse_round(&path?)).or_insert(0) += 1;
@@ -128,11 +99,16 @@ pub async fn load_sums(node: &Arc<Node>) -> anyhow::Result<UnverifiedSums> {
         node.directory.cold.measure_used_bytes()?;
     }
     let mut paths = evict_oldest_files(node).await?;
-    // A copy that repaired an unreadable file is newer, and replaces it in the index.
+    // A copy that has repaired a file is newer, and replaces it in the index. Either may be the intact one.
     paths.sort_by_cached_key(|path| path.metadata().and_then(|metadata| metadata.modified()).ok());
     for path in paths {
         if let Some(stored) = read_sum_file(node, path).await? {
-            node.state.lock().index.insert_sum(stored);
+            let state = &mut *node.state.lock();
+            if let Some(older) = state.index.remove_sum(&stored.sum.key) {
+                let error = io::Error::other("a repair has written a newer file");
+                state.quarantine.insert_file(QuarantinedFile::Identified(older), &error);
+            }
+            state.index.insert_sum(stored);
         }
     }
     let mut sums = list_sums(&node.state.lock());
@@ -308,14 +284,14 @@ fn count_failed_read(state: &mut State, stored: &StoredSum) -> bool {
 /// A disk that has lost one sum may have lost others, so they are unverified from the same report on.
 pub async fn scrub_sum(node: &Arc<Node>, stored: &StoredSum) {
     if let Ok(Some(error)) = find_sum_error(node, stored).await {
-        discard_sum(node, stored, error, State::request_verification);
+        quarantine_sum(node, stored, error, State::request_verification).await;
     }
 }
 
 /// Is part of a verification of all sums, so a loss starts no further one.
 async fn try_scrub_sum(node: &Arc<Node>, stored: &StoredSum) -> io::Result<()> {
     if let Some(error) = find_sum_error(node, stored).await? {
-        discard_sum(node, stored, error, |_| {});
+        quarantine_sum(node, stored, error, |_| {}).await;
     }
     Ok(())
 }
@@ -329,16 +305,18 @@ async fn find_sum_error(node: &Arc<Node>, stored: &StoredSum) -> io::Result<Opti
     if result.as_ref().is_err_and(is_suspect) && detect_disk_failure(node).await {
         return result.map(|()| None);
     }
-    if result.as_ref().is_err_and(is_read_failure) {
-        tokio::time::sleep(READ_RETRY_DELAY).await;
+    // A loss starts a repair and a verification of all sums, which a single bad read does not justify.
+    if let Some(error) = result.as_ref().err().filter(|error| is_file_error(error)) {
+        if is_read_failure(error) {
+            tokio::time::sleep(READ_RETRY_DELAY).await;
+        }
         result = verify_sum(node, stored).await;
     }
-    let result = confirm_damage(result, || verify_sum(node, stored)).await;
     if result.is_ok() {
         node.state.lock().lost_keys.remove(&stored.sum.key);
     }
     match result {
-        Err(error) if !is_damage(&error) && !is_read_failure(&error) => {
+        Err(error) if !is_file_error(&error) => {
             tracing::warn!(path = ?stored.get_path(), %error, "cannot verify a sum");
             Err(error)
         }
@@ -346,17 +324,10 @@ async fn find_sum_error(node: &Arc<Node>, stored: &StoredSum) -> io::Result<Opti
     }
 }
 
-fn discard_sum(node: &Arc<Node>, stored: &StoredSum, error: io::Error, handle_loss: impl FnOnce(&mut State)) {
-    let (key, path) = (stored.sum.key, stored.get_path());
-    let mut is_deletable = true;
-    // A cold file must leave the listings before the leader learns of the loss.
-    match stored.is_cold() {
-        true if is_damage(&error) && node.directory.cold.delete_sum(stored).is_ok() => {}
-        true => node.directory.cold.record_unreadable_file(path),
-        // It may have left the index, and be about to move to `cold/`.
-        false if is_damage(&error) => is_deletable = delete_damaged_file(path),
-        false => {}
-    }
+async fn quarantine_sum(node: &Arc<Node>, stored: &StoredSum, error: io::Error, handle_loss: impl FnOnce(&mut State)) {
+    let (key, path, is_missing) = (stored.sum.key, stored.get_path(), error.kind() == io::ErrorKind::NotFound);
+    // A file that has left the index is then in `cold/` or deleted.
+    let _guard = node.eviction_lock.lock().await;
     let mut is_replacement = false;
     update_state(node, |state| {
         if state.index.get_sum(&key).is_some_and(|current| current.get_path() == path) {
@@ -365,26 +336,74 @@ fn discard_sum(node: &Arc<Node>, stored: &StoredSum, error: io::Error, handle_lo
             if state.lost_keys.len() > MAX_LOST_KEY_COUNT {
                 state.lost_keys.pop_first();
             }
-        } else if !stored.is_cold() || state.retention.is_garbage(&key.name) {
+            if let Some(round) = &mut state.round {
+                round.fold.handle_sum_removed(key);
+            }
+        } else if state.retention.is_garbage(&key.name) || state.quarantine.has_file(path) {
             return;
+        } else if !stored.is_cold() {
+            // It has moved to `cold/` during the read, where a verification finds it.
+            if !is_missing && state.retention.is_unlisted_result(&key.name) {
+                handle_loss(state);
+            }
+            return;
+        }
+        if is_missing {
+            tracing::warn!(?path, "the file of a sum is missing");
+            stored.release_charge();
+        } else {
+            if stored.is_cold() {
+                node.directory.cold.record_unreadable_file(path);
+            }
+            state.quarantine.insert_file(QuarantinedFile::Identified(stored.clone()), &error);
         }
         state.index.cold.lost_sum_count += 1;
         handle_loss(state);
-        if is_damage(&error) {
-            tracing::warn!(?path, %error, "deleting a damaged sum");
-            if is_deletable {
-                stored.clone().delete();
-            }
-        } else {
-            record_unreadable_sum(state, path, &error);
-        }
-        if let Some(round) = &mut state.round {
-            round.fold.handle_sum_removed(key);
-        }
     });
     if is_replacement {
         node.record_disk_failure(&io::Error::other("the replacement of a lost sum is lost too"));
     }
+}
+
+/// Reads the quarantined files again, at the pace of the background scrub.
+pub async fn run_quarantine_checks(node: Arc<Node>) {
+    loop {
+        tokio::time::sleep(READ_RETRY_DELAY).await;
+        let files = node.state.lock().quarantine.list_files();
+        for file in files {
+            let started_at = Instant::now();
+            if !has_disk_failed(&node) && node.state.lock().quarantine.has_file(file.get_path()) {
+                restore_intact_file(&node, file).await;
+                tokio::time::sleep(started_at.elapsed() * REST_FACTOR).await;
+            }
+        }
+    }
+}
+
+/// Makes `file` a copy again if it reads correctly, and no other file has replaced it here.
+async fn restore_intact_file(node: &Arc<Node>, file: QuarantinedFile) {
+    let stored = match file {
+        QuarantinedFile::Identified(stored) => Ok(stored),
+        QuarantinedFile::Unidentified(file) => read_header(node, &file.path).await,
+    };
+    let Ok(stored) = stored else { return };
+    let (key, task_node) = (stored.sum.key, node.clone());
+    let is_replaced = node.run_disk_operation(move |_| Ok(find_durable_sum(&task_node, key).is_some())).await;
+    if is_replaced.unwrap_or(true) || verify_sum(node, &stored).await.is_err() {
+        return;
+    }
+    update_state(node, |state| {
+        if state.index.get_sum(&key).is_none() && state.quarantine.release_file(stored.get_path()) {
+            tracing::info!(path = ?stored.get_path(), "a quarantined sum reads correctly again");
+            node.directory.cold.record_readable_file(stored.get_path());
+            state.lost_keys.remove(&key);
+            // This makes the leader check the cold rounds again.
+            state.index.cold.lost_sum_count += 1;
+            state.register_copy(stored);
+        }
+    });
+    // The sum of an unlisted round must leave the index again.
+    node.assignment_signal.send_replace(());
 }
 
 async fn verify_sum(node: &Node, stored: &StoredSum) -> io::Result<()> {

@@ -115,16 +115,11 @@ impl SumSink for Arc<Node> {
 
     fn register_copy(&self, stored: StoredSum) {
         update_state(self, |state| {
-            let HeldSum { key, digest, .. } = stored.sum;
-            if state.lost_keys.contains(&key) {
+            if state.lost_keys.contains(&stored.sum.key) {
                 // The receiver ends only with the process.
                 let _ = self.scrub_requests.send(stored.clone());
             }
-            if state.register_sum(stored)
-                && let Some(round) = &mut state.round
-            {
-                round.fold.handle_sum_added(key, digest);
-            }
+            state.register_copy(stored);
         });
     }
 }

@@ -80,10 +80,11 @@ impl Retention {
     }
 
     pub fn find_listed_result(&self, round: RoundId) -> Option<SumName> {
-        self.hot_results
-            .union(&self.cold_results)
-            .copied()
-            .find(|name| (name.round, name.kind) == (round, SumKind::Final))
+        self.find_listed_sum(round, SumKind::Final)
+    }
+
+    pub fn find_listed_sum(&self, round: RoundId, kind: SumKind) -> Option<SumName> {
+        self.hot_results.union(&self.cold_results).copied().find(|name| (name.round, name.kind) == (round, kind))
     }
 
     pub fn is_kept_result(&self, name: &SumName) -> bool {
@@ -95,6 +96,13 @@ impl Retention {
             && !self.is_kept_result(name)
             && !self.is_awaiting_head(name)
             && !self.live_names.contains(name)
+    }
+
+    /// Returns whether every sum of `kind` in `round` is garbage, whichever sites it contains.
+    pub fn is_kind_garbage(&self, round: RoundId, kind: SumKind) -> bool {
+        self.is_garbage(&SumName { round, kind, prefix: Default::default() })
+            && self.find_listed_sum(round, kind).is_none()
+            && self.live_names.iter().all(|name| (name.round, name.kind) != (round, kind))
     }
 
     /// Returns the oldest of `rounds` whose sums are all garbage.
@@ -137,6 +145,7 @@ mod tests {
                 surplus_replica_bytes: 0,
                 verification_id: 0,
                 surplus_sums: vec![],
+                replaced_sums: vec![],
             };
             retention.apply_assignment(&assignment, [live].into());
             assert_eq!(

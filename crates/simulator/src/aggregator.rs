@@ -212,6 +212,7 @@ impl Simulation {
             cold: ColdInventory {
                 indexed_rounds: memory.retention.get_listed_rounds().clone(),
                 lost_sum_count: memory.lost_sum_count,
+                quarantined_keys: Vec::new(),
                 unverified_round_count: memory.has_unverified_sums.into(),
                 verification_id: Some(memory.verification_id),
             },

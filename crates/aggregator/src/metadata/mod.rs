@@ -119,6 +119,7 @@ fn allow_deletions(node: &Node, head: &MetadataHead) {
     let state = &mut *node.state.lock();
     if state.retention.apply_head(head) {
         state.index.delete_garbage(|name| state.retention.is_garbage(name));
+        state.quarantine.delete_unneeded_files(&state.retention, &[]);
         node.assignment_signal.send_replace(());
         node.report_signal.notify_one();
     }

@@ -20,7 +20,7 @@ use super::index::{Location, StoredSum};
 use super::{is_read_failure, is_unreadable};
 
 const ROUNDS_PER_DIRECTORY: u64 = 1000;
-/// With this many unreadable files the disk is failing, and no cold file counts as a copy until the next start.
+/// With this many damaged or unreadable files the disk is failing, and no cold file counts as a copy until the next start.
 const MAX_UNREADABLE_COUNT: usize = 1024;
 
 pub struct ColdStore {
@@ -103,9 +103,7 @@ impl ColdStore {
     /// Counts the disk space of `stored` with the factor `sign`.
     pub fn add_used_bytes(&self, stored: &StoredSum, sign: i64) {
         // The sum must not count twice while it moves here.
-        if let Location::Durable(_, charge) = &stored.location {
-            charge.release_bytes();
-        }
+        stored.release_charge();
         self.used_bytes.fetch_add(sign * stored.count_disk_bytes() as i64, Ordering::Relaxed);
     }
 
@@ -125,7 +123,7 @@ impl ColdStore {
             .collect())
     }
 
-    /// Leaves out the files that were unreadable.
+    /// Leaves out the files that have failed their verification.
     pub fn list_sums(self: &Arc<Self>, round: RoundId) -> io::Result<Vec<StoredSum>> {
         let mut sums = self.list_files(round)?;
         let unreadable = self.unreadable_paths.lock();
@@ -135,6 +133,13 @@ impl ColdStore {
 
     pub fn record_unreadable_file(&self, path: &Path) {
         self.unreadable_paths.lock().insert(path.to_owned());
+    }
+
+    pub fn record_readable_file(&self, path: &Path) {
+        let mut unreadable = self.unreadable_paths.lock();
+        if unreadable.len() < MAX_UNREADABLE_COUNT {
+            unreadable.remove(path);
+        }
     }
 
     /// Returns whether the round's directory counted as readable until now.
@@ -176,9 +181,11 @@ impl ColdStore {
 
     pub fn delete_sum(&self, stored: &StoredSum) -> io::Result<()> {
         match fs::remove_file(stored.get_path()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.map(|()| self.add_used_bytes(stored, -1)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => result.map(|()| self.add_used_bytes(stored, -1))?,
         }
+        self.record_readable_file(stored.get_path());
+        Ok(())
     }
 
     /// Makes `get_rounds` return the rounds whose deletion has failed again. Returns whether there are any.

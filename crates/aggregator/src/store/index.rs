@@ -53,17 +53,21 @@ impl StoredSum {
         self.sum.byte_count + SUM_FILE_OVERHEAD_BYTES
     }
 
-    fn count_hot_bytes(&self) -> u64 {
+    pub fn count_hot_bytes(&self) -> u64 {
         if matches!(self.location, Location::Durable(..)) { self.count_disk_bytes() } else { 0 }
     }
 
+    /// Frees the charge of a file that has left `sums/`. Another handle, such as the scrubber's, can outlive it by minutes.
+    pub fn release_charge(&self) {
+        if let Location::Durable(_, charge) = &self.location {
+            charge.release_bytes();
+        }
+    }
+
     pub fn delete(self) {
+        self.release_charge();
         match self.location.clone() {
-            Location::Durable(path, charge) => {
-                // Another handle, such as the scrubber's, can outlive the file by minutes.
-                charge.release_bytes();
-                delete_in_background(path, || ());
-            }
+            Location::Durable(path, _) => delete_in_background(path, || ()),
             Location::Cold(_, store) => drop(tokio::task::spawn_blocking(move || store.delete_sum(&self))),
             Location::Work(_) => {}
         }

@@ -14,6 +14,7 @@ mod record;
 mod sum_file;
 #[cfg(test)]
 mod tests;
+mod unidentified;
 mod work_file;
 
 pub use charge::DiskLimitError;
@@ -21,4 +22,5 @@ pub use directory::DataDirectory;
 pub use index::{StoredSum, SumIndex};
 pub use read_error::{is_damage, is_read_failure, is_unreadable};
 pub use sum_file::{SumReader, SumWriter, write_probe};
+pub use unidentified::{FileLabel, UnidentifiedFile};
 pub use work_file::{WorkFile, read_pages, retry_deletions};

@@ -4,7 +4,7 @@ use std::io;
 
 use rustix::io::Errno;
 
-/// Returns whether `error` proves that the file is missing or has wrong bytes.
+/// Returns whether the read has found the file missing, or has returned wrong bytes.
 pub fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
 }

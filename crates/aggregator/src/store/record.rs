@@ -28,12 +28,7 @@ pub fn encode_record(value: &impl Serialize, page: &mut [u8]) {
 /// A damaged record is `InvalidData`, and an intact one of a later release is `Unsupported`.
 pub fn decode_record<T: DeserializeOwned>(page: &[u8]) -> io::Result<T> {
     if page.len() != PAGE_BYTES || !page.starts_with(MAGIC) || page[CRC_OFFSET..] != compute_crc(page) {
-        // The checksum shows whether two reads have returned the same bytes.
-        let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, page);
-        return Err(io::Error::new(
-            io::ErrorKind::InvalidData,
-            format!("the header is damaged: checksum={checksum:016x}"),
-        ));
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "the header is damaged"));
     }
     let read_u32 = |offset: usize| u32::from_le_bytes(*page[offset..].first_chunk().expect("the page is whole"));
     let (version, length) = (read_u32(8), read_u32(12) as usize);

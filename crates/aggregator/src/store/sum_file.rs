@@ -18,7 +18,7 @@ use shardfold_core::protocol::assignment::HeldSum;
 use super::index::{Location, StoredSum};
 use super::record::{decode_record, encode_record};
 use super::work_file::{open_direct, read_pages};
-use super::{DataDirectory, WorkFile};
+use super::{DataDirectory, FileLabel, WorkFile};
 use crate::buffer::{Buffer, PAGE_BYTES};
 
 const HEADER_BYTES: u64 = PAGE_BYTES as u64;
@@ -86,7 +86,7 @@ struct Cursor {
 
 impl SumWriter {
     pub fn new(directory: &Arc<DataDirectory>, key: SumKey, byte_count: u64, block_bytes: usize) -> Self {
-        let label = format!("round-{}-slice-{}-{:?}", key.name.round, key.slice, key.name.kind).to_lowercase();
+        let label = FileLabel::from_key(key).format_prefix();
         let cursor = Cursor { hasher: ContentHasher::new(key.name.kind, block_bytes), offset: 0, tail: Vec::new() };
         let work_file = Arc::new(WorkFile::new(directory, &label));
         Self { key, byte_count, work_file, file: OnceLock::new(), cursor: Mutex::new(cursor) }

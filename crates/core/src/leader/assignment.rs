@@ -52,6 +52,7 @@ impl Leader {
             surplus_replica_bytes: self.aggregators.count_surplus_replica_bytes(aggregator),
             verification_id: aggregator.verification_id,
             surplus_sums: aggregator.surplus_sums.clone(),
+            replaced_sums: aggregator.replaced_sums.clone(),
         }
     }
 

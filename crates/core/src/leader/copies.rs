@@ -196,8 +196,11 @@ impl Planner<'_> {
                 let aggregator = &aggregators[index];
                 let free_bytes = match purpose {
                     Purpose::LiveRound { .. } => aggregators.count_unreserved_bytes(aggregator),
-                    // A drain must finish even if no further round commits.
-                    Purpose::Repair { .. } if copies.clone().any(|copy| aggregators[copy.holder].is_draining) => {
+                    // A drain must finish even if no further round commits, and a replaced file gives its space back.
+                    Purpose::Repair { .. }
+                        if aggregator.has_quarantined(key)
+                            || copies.clone().any(|copy| aggregators[copy.holder].is_draining) =>
+                    {
                         aggregators.count_spare_bytes(aggregator)
                     }
                     Purpose::Repair { reserved_bytes, .. } => {

@@ -3,13 +3,16 @@
 //!
 //! The holders of a slice have one order for all leaders: those that its manifest names, and then the others by name.
 //! A copy is deleted only if two earlier ones count. Orders from different views therefore never delete the first copies.
+//!
+//! Also deletes the files that aggregators have quarantined, once they are replaced. If no round can open otherwise, one
+//! copy that has just been verified is enough, because the disks may have no space for the repair.
 
 use std::collections::BTreeMap;
 
-use super::Leader;
-use super::aggregators::{AggregatorIndex, Aggregators};
+use super::aggregators::{Aggregator, AggregatorIndex, Aggregators};
 use super::copies::iterate_digests;
 use super::retention::needs_disk_space;
+use super::{Leader, ProposalId};
 use crate::chain::SumKey;
 use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
@@ -77,19 +80,66 @@ fn list_surplus_copies(manifest: &Acceptance, aggregators: &Aggregators) -> Vec<
     surplus
 }
 
+/// Returns the quarantined files that wait for a repair from a counted copy, while none is ordered.
+fn list_unrepaired_files(manifest: &Acceptance, aggregators: &Aggregators) -> Vec<(AggregatorIndex, SumKey)> {
+    let mut files = Vec::new();
+    let iterate_entries = || aggregators.iterate_entries().filter(|(_, entry)| entry.is_up());
+    for (index, keeper) in iterate_entries().filter(|(_, entry)| !entry.cold.quarantined_keys.is_empty()) {
+        let is_unrepaired = |&(key, digest): &(SumKey, Digest)| {
+            keeper.has_quarantined(key)
+                && aggregators.iterate_valid_copies(key, digest).any(|it| aggregators[it.holder].are_copies_counted())
+                && iterate_entries().all(|(_, entry)| entry.copies.iter().all(|order| order.sum.key != key))
+        };
+        files.extend(iterate_digests(manifest).filter(is_unrepaired).map(|(key, _)| (index, key)));
+    }
+    files
+}
+
 impl Leader {
+    /// Returns whether a quarantined file of `key` cannot be the last copy of a sum that the log counts on.
+    fn is_sum_replaced(&self, state: &ClusterState, key: SumKey) -> bool {
+        // Its sites still have their updates, and the round may need the space to compute it again.
+        let is_unaccepted = state.get_live_round().is_some_and(|round| {
+            round.shape.round == key.name.round
+                && round.acceptance.iter().flat_map(Acceptance::iterate_names).all(|name| name != key.name)
+                && !self.proposals_in_flight.contains(&ProposalId::Accept)
+        });
+        let is_verified = |holder: &Aggregator| holder.are_copies_counted() && !holder.is_verifying();
+        let mut copies = self.aggregators.iterate_copies(key);
+        is_unaccepted
+            || copies
+                .any(|it| is_verified(&self.aggregators[it.holder]) && self.aggregators.is_replicated(key, it.digest))
+    }
+
+    /// An order lasts until the file is gone, because a cold round may be listed for only one tick.
+    fn order_quarantine_deletion(&mut self, state: &ClusterState, forced_files: &[(AggregatorIndex, SumKey)]) {
+        let list_keys = |(index, entry): (AggregatorIndex, &Aggregator)| {
+            let is_deletable = |&key: &SumKey| {
+                let is_ordered = entry.replaced_sums.binary_search(&key).is_ok();
+                entry.is_up()
+                    && (is_ordered || forced_files.contains(&(index, key)) || self.is_sum_replaced(state, key))
+            };
+            (index, Vec::from_iter(entry.cold.quarantined_keys.iter().copied().filter(is_deletable)))
+        };
+        for (index, keys) in Vec::from_iter(self.aggregators.iterate_entries().map(list_keys)) {
+            self.aggregators[index].set_replaced_sums(keys);
+        }
+    }
+
     pub(super) fn order_surplus_deletion(&mut self, state: &ClusterState) {
+        let mut forced_files = Vec::new();
         let (now, mut orders) = (self.clock.get_now(), BTreeMap::<_, Vec<_>>::new());
         self.surplus.missing_copies.clear();
         if self.live.is_some() || self.aggregators.is_any_unknown() {
             self.surplus.is_running = false;
         } else if self.surplus.is_running || now >= self.surplus.next_check_at {
             self.surplus.next_check_at = now + CHECK_INTERVAL_MS;
-            let (mut copies, mut missing_copies) = (Vec::new(), Vec::new());
+            let (mut copies, mut missing_copies, mut files) = (Vec::new(), Vec::new(), Vec::new());
             for manifest in
                 state.iterate_hot_results().map(|(_, manifest)| manifest).chain(self.cold.get_repair_batch())
             {
                 copies.extend(list_surplus_copies(manifest, &self.aggregators));
+                files.extend(list_unrepaired_files(manifest, &self.aggregators));
                 missing_copies.extend(list_missing_copies(manifest, &self.aggregators));
             }
             let is_opening_refused = std::mem::take(&mut self.surplus.is_opening_refused);
@@ -97,6 +147,7 @@ impl Leader {
             let is_checking = self.surplus.is_running && self.cold.count_unchecked_rounds(&self.aggregators) > 0;
             if copies.is_empty()
                 && missing_copies.is_empty()
+                && files.is_empty()
                 && self.cold.findings.surplus_rounds.is_empty()
                 && !is_checking
             {
@@ -108,12 +159,13 @@ impl Leader {
                 }
             } else if self.aggregators.describe_unverified_copies(None).is_none() {
                 copies.into_iter().for_each(|(index, key)| orders.entry(index).or_default().push(key));
-                self.surplus.missing_copies = missing_copies;
+                (self.surplus.missing_copies, forced_files) = (missing_copies, files);
             }
         }
         for (index, aggregator) in self.aggregators.iterate_entries_mut() {
             aggregator.set_surplus_sums(orders.remove(&index).unwrap_or_default());
         }
+        self.order_quarantine_deletion(state, &forced_files);
     }
 
     fn lacks_space_for_next_round(&self, state: &ClusterState) -> bool {

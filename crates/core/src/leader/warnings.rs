@@ -123,9 +123,15 @@ impl Leader {
         let noun = if rounds.len() > 1 { "rounds" } else { "round" };
         let subject = format!("slices of {noun} {} have no readable copy", format_list(rounds.iter().rev())?);
         let holders = self.aggregators.iterate_entries().filter(|(_, entry)| entry.may_have_unreported_sum());
-        Some(match format_list(holders.map(|(_, entry)| &entry.spec.name)) {
-            Some(names) => format!("{subject} now; start or restart {names}, which may hold them"),
-            None => format!(
+        let keepers = self.aggregators.iterate_entries().filter(|(_, entry)| !entry.cold.quarantined_keys.is_empty());
+        let holder_names = format_list(holders.map(|(_, entry)| &entry.spec.name));
+        Some(match (holder_names, format_list(keepers.map(|(_, entry)| &entry.spec.name))) {
+            (Some(names), _) => format!("{subject} now; start or restart {names}, which may hold them"),
+            (None, Some(names)) => format!(
+                "{subject} on any aggregator; damaged files are kept on {names}, and count again if they read \
+                 correctly. Check those disks, and only if the files stay damaged, use `round delete`"
+            ),
+            (None, None) => format!(
                 "{subject} on any aggregator; check that each runs on its own data directory, and only if both \
                  disks are lost, use `round delete`"
             ),

@@ -49,6 +49,9 @@ pub struct Assignment {
     /// The slices of kept rounds to delete, because two other failure domains have verified theirs.
     #[serde(default)]
     pub surplus_sums: Vec<SumKey>,
+    /// Those of `ColdInventory::quarantined_keys` whose quarantined files to delete.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced_sums: Vec<SumKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,8 @@ pub const REPORT_INTERVAL_MS: u64 = 200;
 pub const MIN_REPORTED_WAIT_MS: u64 = 500;
 /// The disk space that is charged for a sum's file besides its content: a header page, and padding to a whole page.
 pub const SUM_FILE_OVERHEAD_BYTES: u64 = 8192;
+/// The most `ColdInventory::quarantined_keys` in a report. Further ones follow once these are deleted.
+pub const MAX_QUARANTINED_KEY_COUNT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AggregatorReport {
@@ -48,13 +50,16 @@ pub struct ColdInventory {
     /// The listed rounds of which every stored sum is reported.
     pub indexed_rounds: RoundSet,
     /// How many durable sums this process has found damaged, missing or unreadable, whether reported or not.
-    /// Each recovery of a failed disk counts as one.
+    /// Each recovery of a failed disk or of a quarantined file counts as one.
     pub lost_sum_count: u64,
     /// How many rounds have sums, reported or not, that the running verification has yet to read.
     pub unverified_round_count: u64,
     /// The last `Assignment::verification_id` that started a verification, or 0. Release 0.3.0 starts none, and sends `None`.
     #[serde(default)]
     pub verification_id: Option<u64>,
+    /// The sums, hot or cold, of which it keeps a file that has failed its verification, in ascending order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub quarantined_keys: Vec<SumKey>,
 }
 
 impl ColdInventory {
@@ -67,8 +72,8 @@ impl ColdInventory {
 pub struct Resources {
     /// How many sites may be connected for upload at once.
     pub upload_connection_limit: u32,
-    /// The bytes that a round may use: the free space, and all that is stored other than the results that are
-    /// kept at the report's `applied_version`.
+    /// The bytes that a round may use: the free space, and all that is stored other than quarantined files and the
+    /// results that are kept at the report's `applied_version`.
     pub disk_available_bytes: u64,
     #[serde(default)]
     pub file_system: Option<FileSystem>,
@@ -79,7 +84,7 @@ pub struct Resources {
     pub is_disk_failing: bool,
     /// Each of those failures was for lack of space, so the stored sums still count.
     pub is_disk_full: bool,
-    /// The inventory lacks a file that could not be read. The next start tries it again.
+    /// The inventory lacks a file that could not be read, or the files of such a directory.
     pub has_unreadable_sum: bool,
     /// The sources of copy orders that do not answer a dial, and for how many milliseconds.
     pub unreachable_peers: Vec<(NodeName, u64)>,

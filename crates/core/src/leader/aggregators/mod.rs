@@ -93,6 +93,8 @@ pub(super) struct Aggregator {
 
     pub copies: Vec<CopyOrder>,
     pub surplus_sums: Vec<SumKey>,
+    /// In ascending order.
+    pub replaced_sums: Vec<SumKey>,
     pub serial: u64,
     is_assignment_changed: bool,
 }
@@ -120,7 +122,11 @@ impl Aggregator {
     }
 
     pub fn may_have_sum(&self, key: SumKey) -> bool {
-        self.may_have_unreported_sum() || self.sums.contains(&key)
+        self.may_have_unreported_sum() || self.sums.contains(&key) || self.has_quarantined(key)
+    }
+
+    pub fn has_quarantined(&self, key: SumKey) -> bool {
+        self.cold.quarantined_keys.binary_search(&key).is_ok()
     }
 
     /// Returns whether its disk fails for another reason than a lack of space.
@@ -175,6 +181,11 @@ impl Aggregator {
     pub fn set_surplus_sums(&mut self, keys: Vec<SumKey>) {
         self.is_assignment_changed |= self.surplus_sums != keys;
         self.surplus_sums = keys;
+    }
+
+    pub fn set_replaced_sums(&mut self, keys: Vec<SumKey>) {
+        self.is_assignment_changed |= self.replaced_sums != keys;
+        self.replaced_sums = keys;
     }
 }
 

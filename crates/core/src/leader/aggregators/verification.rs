@@ -9,7 +9,7 @@ use crate::leader::explain::format_list;
 const VERIFICATION_VALIDITY_MS: u64 = 10 * 60 * 1000;
 
 impl Aggregator {
-    fn is_verifying(&self) -> bool {
+    pub fn is_verifying(&self) -> bool {
         let is_requested =
             self.verification_id != 0 && self.cold.verification_id.is_some_and(|id| id != self.verification_id);
         self.are_copies_readable() && (is_requested || self.cold.unverified_round_count > 0)
