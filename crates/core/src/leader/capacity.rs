@@ -90,12 +90,12 @@ impl SliceCosts {
         available_bytes.max(slice_count as u64 * self.owner_bytes)
     }
 
-    /// Returns the slices of `aggregator` that need no `input_bytes`, or `None` if no slice would need them there.
-    pub fn list_held_inputs(&self, aggregator: &Aggregator) -> Option<BTreeSet<SliceIndex>> {
+    /// Returns a predicate for the slices that need no `input_bytes` on `aggregator`, or `None` without a step.
+    pub fn build_input_check(&self, aggregator: &Aggregator) -> Option<impl Fn(&SliceIndex) -> bool> {
         let inputs = self.step_inputs.as_ref()?;
         // `get_available_bytes` excludes the ordered copies.
         let ordered_keys = BTreeSet::from_iter(aggregator.copies.iter().map(|order| order.sum.key));
-        let is_held = |slice: &SliceIndex| {
+        Some(move |slice: &SliceIndex| {
             inputs.iterate_sums().all(|sum| {
                 let key = SumKey { name: sum.name, slice: *slice };
                 let indexes = sum.slices.get(slice.0 as usize).into_iter().flat_map(|copies| copies.holders);
@@ -107,8 +107,13 @@ impl SliceCosts {
                     || !aggregator.cold.has_indexed(key.name.round)
                         && recorded.any(|holder| Some((&holder.node, holder.disk)) == disk)
             })
-        };
-        let has_all = (0..inputs.slices.len() as u32).all(|index| is_held(&SliceIndex(index)));
+        })
+    }
+
+    /// Returns the slices of `aggregator` that need no `input_bytes`, or `None` if no slice would need them there.
+    pub fn list_held_inputs(&self, aggregator: &Aggregator) -> Option<BTreeSet<SliceIndex>> {
+        let (slice_count, is_held) = (self.step_inputs.as_ref()?.slices.len(), self.build_input_check(aggregator)?);
+        let has_all = (0..slice_count as u32).all(|index| is_held(&SliceIndex(index)));
         (!has_all).then(|| aggregator.slices.iter().copied().filter(is_held).collect())
     }
 }

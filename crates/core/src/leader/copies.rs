@@ -106,6 +106,7 @@ struct Planner<'a> {
     ring: Vec<AggregatorIndex>,
     now: u64,
     live_round: Option<RoundId>,
+    is_awaiting_failover: bool,
     previous: &'a BTreeMap<SumKey, Transfer>,
     pending_keys: &'a mut BTreeSet<SumKey>,
     transfers: BTreeMap<SumKey, Transfer>,
@@ -195,6 +196,7 @@ impl Planner<'_> {
                 let ordered_bytes = (order_count as u64 + 1) * (source.byte_count + SUM_FILE_OVERHEAD_BYTES);
                 let aggregator = &aggregators[index];
                 let free_bytes = match purpose {
+                    Purpose::LiveRound { .. } if self.is_awaiting_failover => aggregators.count_spare_bytes(aggregator),
                     Purpose::LiveRound { .. } => aggregators.count_unreserved_bytes(aggregator),
                     // A drain must finish even if no further round commits, and a replaced file gives its space back.
                     Purpose::Repair { .. }
@@ -285,7 +287,9 @@ impl Planner<'_> {
             let copies = self.aggregators.iterate_valid_copies(key, digest);
             match owner.filter(|&owner| copies.clone().all(|copy| copy.holder != owner)) {
                 Some(owner) => self.copy_input(owner, key, digest),
-                None => self.replicate_live_sum(key, digest),
+                None if Some(key.name.round) == self.live_round => self.replicate_live_sum(key, digest),
+                // No replica has space reserved for the base.
+                None => self.replicate_sum(key, digest, Purpose::Repair { order_limit: usize::MAX, reserved_bytes: 0 }),
             }
         }
     }
@@ -389,6 +393,7 @@ impl Leader {
             ring: aggregators.build_ring(),
             now: self.clock.get_now(),
             live_round: state.get_live_round().map(|round| round.shape.round),
+            is_awaiting_failover: aggregators.is_awaiting_failover(),
             previous: &replication.transfers,
             pending_keys: &mut replication.pending_keys,
             transfers: BTreeMap::new(),

@@ -50,6 +50,7 @@ impl Aggregators {
         let is_registered = |holder: Option<&Holder>| holder.is_some_and(|it| it.incarnation != Incarnation::default());
         if is_registered(self[index].holder.as_ref()) && is_registered(holder) {
             self[index].restart_count += 1;
+            self[index].restarted_at = now;
             if self[index].is_restarting_repeatedly() {
                 let cause = format!("it has restarted {} times in this round", self[index].restart_count);
                 self.exclude_aggregator(index, &cause, now);

@@ -86,6 +86,7 @@ pub(super) struct Aggregator {
     return_count: u32,
     /// How often it has restarted during the live round.
     restart_count: u32,
+    pub restarted_at: u64,
     /// How many slices were taken from it.
     pub moved_slice_count: usize,
     /// For how many slices it is the planned replica.

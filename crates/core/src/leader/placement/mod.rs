@@ -36,7 +36,7 @@ pub(super) struct PlacementTimers {
     expected_costs: Option<SliceCosts>,
     /// Those of a refused round, which may fit once the holders of its step's inputs own their slices.
     refused_costs: Option<SliceCosts>,
-    /// No disk has space for a slice of a lost aggregator.
+    /// The round does not fit on the disks without the lost aggregators.
     is_evacuation_blocked: bool,
     storage_wait: StorageWait,
 }
@@ -69,6 +69,7 @@ impl Leader {
 
     pub(super) fn propose_moves(&mut self, state: &ClusterState) {
         self.review_storage_wait(state);
+        self.review_restart_loop(state);
         if self.proposals_in_flight.contains(&ProposalId::Move) {
             return;
         }
@@ -155,6 +156,9 @@ impl Leader {
 }
 
 /// Gives each lost slice to the aggregator that would then finish first, so that the work spreads over all of them.
+///
+/// Moves nothing in a round that would still not fit. It has to wait for an aggregator in any case, and the sums and
+/// inputs of a partial failover would keep the space that it needs after that one's return.
 fn plan_evacuation(
     aggregators: &Aggregators,
     mut shares: Shares,
@@ -163,24 +167,36 @@ fn plan_evacuation(
 ) -> Moves {
     let final_name = live.and_then(|(live, _)| live.get_final_name());
     let checkpoint_name = live.and_then(|(_, round)| Some(round.acceptance.as_ref()?.name));
+    if lost_slices.is_empty() {
+        return Moves::new();
+    }
+    let costs = shares.costs.clone();
+    let input_checks =
+        Vec::from_iter(shares.entries.iter().map(|share| costs.build_input_check(&aggregators[share.index])));
     let choose_owner = |&slice: &SliceIndex| {
+        let has_inputs = |position: usize| input_checks[position].as_ref().is_some_and(|is_held| is_held(&slice));
         let get_cost = |position: usize| {
             let share = &shares.entries[position];
             let aggregator = Some(&aggregators[share.index]).filter(|aggregator| aggregator.can_own())?;
             let is_held = |name: Option<_>| name.is_some_and(|name| aggregator.sums.contains(&SumKey { name, slice }));
-            // The holder of the result has nothing left to do, and the holder of the checkpoint wins a tie.
+            // The holder of the result has nothing left to do, and one of the checkpoint or the base wins a tie.
             match () {
                 () if is_held(final_name) => Some(0.0),
                 // A slice takes no space between rounds.
                 () if shares.count_replica_slots(position, 1).is_none() => live.is_none().then_some(f64::INFINITY),
-                () => Some(share.get_duration(1) - if is_held(checkpoint_name) { 0.5 } else { 0.0 }),
+                () if is_held(checkpoint_name) => Some(share.get_duration(1) - 0.5),
+                () => Some(share.get_duration(1) - if has_inputs(position) { 0.25 } else { 0.0 }),
             }
         };
         let position = find_minimum(shares.entries.len(), get_cost)?;
-        shares.entries[position].owned_count += 1;
+        shares.take_slice(aggregators.owners[slice.0 as usize], position, has_inputs(position));
         Some((slice, shares.entries[position].index))
     };
-    lost_slices.iter().filter_map(choose_owner).collect()
+    let moves: Option<Moves> = lost_slices.iter().map(choose_owner).collect();
+    // The only working failure domain needs a copy of every slice, whoever owns it.
+    let does_round_fit =
+        live.is_none() || !aggregators.can_replicate() || shares.can_hold_slices(aggregators.owners.len());
+    moves.filter(|_| does_round_fit).unwrap_or_default()
 }
 
 /// Evens out the durations of the working aggregators, as far as their disks allow.

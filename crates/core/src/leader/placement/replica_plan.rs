@@ -31,11 +31,12 @@ impl ReplicaPlan {
 
 impl Aggregators {
     /// Follows the changes of owners and of working aggregators. A replica stays where it is unless it must move, or
-    /// an aggregator has joined.
+    /// an aggregator has joined and the disks have space for the sums that the move leaves behind.
     pub(in crate::leader) fn plan_replicas(&mut self, costs: SliceCosts) {
         let (ring, plan) = (self.build_ring(), &self.replica_plan);
         let excluded = Vec::from_iter(ring.iter().copied().filter(|&index| self[index].is_excluded()));
         if self.is_any_unknown()
+            || (self.is_awaiting_failover() && !plan.destinations.is_empty())
             || (ring == plan.ring && excluded == plan.excluded && !plan.is_outdated && !plan.is_incomplete)
         {
             return;
@@ -72,10 +73,11 @@ impl Aggregators {
         let get_domain = |position: usize| shares.entries[position].domain_index;
         let owners: Vec<_> = self.owners.iter().copied().map(find_position).collect();
         let has_joined = ring.iter().any(|index| plan.ring.binary_search(index).is_err());
+        let is_rebalanced = has_joined && self.has_failover_space();
 
         let mut replicas = vec![None; owners.len()];
         let mut counts = vec![0; ring.len()];
-        for (slice, &previous) in plan.destinations.iter().enumerate().filter(|_| !has_joined) {
+        for (slice, &previous) in plan.destinations.iter().enumerate().filter(|_| !is_rebalanced) {
             if let (Some(owner), Some(replica)) = (owners[slice], find_position(previous))
                 && get_domain(owner) != get_domain(replica)
                 && !self[ring[replica]].is_excluded()
@@ -149,6 +151,17 @@ impl Aggregators {
     /// later checkpoints could not give it back: no sum is deleted while the log may count on it.
     fn count_failover_bytes(&self, aggregator: &Aggregator) -> u64 {
         self.count_reserved_bytes(aggregator).min(self.count_unreserved_bytes(aggregator))
+    }
+
+    fn has_failover_space(&self) -> bool {
+        let lacks_space = |entry: &Aggregator| self.count_unreserved_bytes(entry) < self.count_reserved_bytes(entry);
+        self.count_matching(|entry| entry.can_store() && lacks_space(entry)) == 0
+    }
+
+    /// Returns whether an owner has stopped working, and the round may not fit without it. Until it returns or its
+    /// slices move, no copy takes space that the plan has not reserved.
+    pub(in crate::leader) fn is_awaiting_failover(&self) -> bool {
+        self.count_matching(|entry| !entry.slices.is_empty() && !entry.can_store()) > 0 && !self.has_failover_space()
     }
 
     pub(in crate::leader) fn count_spare_bytes(&self, aggregator: &Aggregator) -> u64 {

@@ -114,6 +114,16 @@ impl Shares {
         })
     }
 
+    /// Gives `recipient` a slice of `owner`, which need not have a share.
+    pub fn take_slice(&mut self, owner: Option<AggregatorIndex>, recipient: usize, has_inputs: bool) {
+        if let Ok(source) = self.entries.binary_search_by_key(&owner, |share| Some(share.index)) {
+            self.entries[source].owned_count -= 1;
+        }
+        let share = &mut self.entries[recipient];
+        share.owned_count += 1;
+        share.held_input_count = share.held_input_count.saturating_add(has_inputs.into());
+    }
+
     pub fn move_slice(&mut self, source: usize, recipient: usize) {
         self.entries[source].owned_count -= 1;
         self.entries[recipient].owned_count += 1;

@@ -1,4 +1,5 @@
 //! Aborts a round for which the working aggregators have no disk space or memory, once its deadline has passed.
+//! If an aggregator with the missing space keeps restarting, the round also has its overtime.
 
 use crate::cluster::{ClusterState, Command};
 use crate::failure_domain::has_independent_pair;
@@ -14,6 +15,8 @@ pub(super) struct StorageWait {
     waited_ms: u64,
     /// When the current wait was last reviewed.
     reviewed_at: Option<u64>,
+    /// The end of the overtime, as of when the slices of a restarting aggregator first fitted nowhere else.
+    overtime_end_ms: Option<UnixMillis>,
 }
 
 impl Leader {
@@ -28,6 +31,27 @@ impl Leader {
         };
         let running = self.aggregators.iterate_entries().filter(|(_, entry)| entry.can_store() || is_full(entry));
         self.live.is_some() && has_independent_pair(running.map(|(_, entry)| &entry.spec))
+    }
+
+    /// Only a restart after the overtime aborts the round, so an aggregator that works again can finish it.
+    pub(super) fn review_restart_loop(&mut self, state: &ClusterState) {
+        let entries = self.aggregators.iterate_entries().map(|(_, entry)| entry);
+        let owners = entries.filter(|entry| entry.is_restarting_repeatedly() && !entry.slices.is_empty());
+        let Some(owner) = owners.max_by_key(|owner| owner.restarted_at) else { return };
+        let Some((live, round)) = self.live.as_ref().zip(state.get_live_round()) else { return };
+        let overtime_end_ms = &mut self.placement_timers.storage_wait.overtime_end_ms;
+        let restarted_at_ms = self.clock.get_wall_time().saturating_sub(self.clock.get_now() - owner.restarted_at);
+        if overtime_end_ms.is_some_and(|end_ms| restarted_at_ms > end_ms) {
+            let reason = format!(
+                "{} still kept restarting after the overtime, and its slices fit on no other aggregator; read its \
+                 log, free disk space, or add aggregators",
+                owner.spec.name
+            );
+            self.propose(ProposalId::Abort, Command::Abort { round: live.round, reason });
+        } else if self.placement_timers.is_evacuation_blocked {
+            let end_ms = live.deadline_at_ms.saturating_add(round.get_max_overtime_ms());
+            overtime_end_ms.get_or_insert(end_ms.max(self.clock.get_wall_time()));
+        }
     }
 
     pub(super) fn review_storage_wait(&mut self, state: &ClusterState) {
