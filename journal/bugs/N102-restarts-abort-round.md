@@ -10,6 +10,10 @@
 
 **Test.** `test_two_restarts_abort_no_round_that_fits`.
 
-**Cost.** As in 0.4.0, a round waits for an aggregator that never stops restarting if its slices fit nowhere else. `status` names it.
+**That left a wait without a bound** for an aggregator that never stops restarting. The round now aborts at such an owner's first restart after the overtime, if its slices
+have fitted nowhere else. The overtime is counted from the deadline as it was then, because the outages extend it. Aborting at the end of the overtime itself would also hit
+an aggregator that has recovered, and the overtime is zero when the cutoff equals the deadline.
 
-**Open.** That wait has no bound. `test_round_ends_while_an_aggregator_keeps_restarting_beside_a_full_disk` in tests/known_issues/test_disk_space.py is the expected failure.
+**Test.** `test_round_aborts_while_an_aggregator_keeps_restarting_beside_a_full_disk`, whose two cases fail with 0.6.0.
+
+**Not covered.** A new leader counts the restarts and the overtime anew.

@@ -1,21 +1,17 @@
-# N190: one wrong read deleted the last copy (partly fixed)
+# N190: wrong reads deleted the last copy
 
 **Found by** an independent test of disk faults, by a model.
 
-**Symptom.** One holder's disk was lost. One read of the other's scrub returned a wrong byte, although its file was intact. It deleted that file, and the round was `data_lost`.
+**Symptom.** One holder's disk was lost. The other's returned wrong bytes of an intact file. The aggregator deleted that file, and the round was `data_lost`.
 
-**Cause.** A read that failed was repeated, but one with wrong bytes counted as proof of damage. The same held for the headers that a start reads.
+**Cause.** Wrong bytes counted as proof of damage. A start also deleted the older of two files of one sum, before it had verified the newer.
 
-**Fix.** A file counts as damaged only once two reads in a row give the same wrong digest or the same damaged header. The second follows a successful probe
-of the disk. If four reads all differ, the file counts as unreadable: it is repaired from another copy, and is not deleted.
+**Two incomplete fixes.** The first required two equal wrong reads around a probe, and a start on a faulty disk still deleted every sum. The second added a probe to the start. A disk that
+passed its probe and returned the same wrong bytes twice still lost the file.
 
-**The first fix was incomplete**, as an independent test, by a model, found. A start did not probe the disk, and took any two damaged headers for equal. So a start on a disk that returned wrong
-bytes deleted every sum. If that disk refused the deletions, [N183](N183-refused-deletion.md)'s fix repeated them after its recovery, which was a regression. A start now skips such files as unreadable, and
-the next start reads them again. The deletion of a damaged file is never repeated.
+**Fix.** No read deletes a file. It is [quarantined](../quarantine.md) until it is replaced, its round is deleted, or it reads correctly again.
 
-**Tests.** `test_one_wrong_read_does_not_delete_the_last_copy`, whose four cases fail without the fix, and `test_start_with_wrong_reads_keeps_the_last_copy`, whose two fail with the first fix.
+**Tests.** `tests/test_quarantine.py`. With 0.6.0 the file is gone in the three cases of `test_repeated_wrong_read_does_not_delete_the_last_copy`, and in
+`test_start_keeps_an_older_file_whose_replacement_is_damaged`.
 
-**Cost.** A damaged file is read twice.
-
-**Open.** A disk that passes its probe and returns the same wrong bytes twice cannot be told from one that stores them. The probe of a full disk proves nothing, so the same holds there, which no run has shown.
-Keeping a damaged file until its repair would avoid the loss, and was not tried. `test_repeated_wrong_read_does_not_delete_the_last_copy` is the expected failure.
+**Cost.** A damaged file keeps its space until its repair.

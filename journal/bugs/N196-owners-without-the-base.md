@@ -18,6 +18,6 @@ moves that leave the shares as even as they were, so the balancing does not undo
 **Not covered.** A cold base is not reported before its round is live, so no slice moves for it. No run has shown a refusal by that. An opening can
 also get `disk_full` for a few seconds, until the third copies that the outage has caused are deleted.
 
-**Open.** A later independent test, by a model, stopped an aggregator for 5 s during a round that still committed. Every optimizer round then got `disk_full` for the 90 s that it watched, as
-with 0.5.0. The failover had left that round's copies uneven, with 3, 1 and 2 slices on the three disks. By the files, every owner held its inputs, and nothing evens out kept copies. No fix was tried.
-`test_optimizer_round_opens_after_an_outage_during_the_previous_one` in tests/known_issues/test_small_disks.py is the expected failure, in 6 of 6 runs. With 17.2 MB instead of 16.6, it passed.
+**A second cause.** A later independent test, by a model, stopped an aggregator for 5 s during a round that still committed. Every optimizer round then got `disk_full`.
+A partial failover had left that round's copies uneven, with 3, 1 and 2 slices on the three disks. [A failover now happens whole or not at all](../failover-space.md).
+`test_optimizer_round_opens_after_an_outage_during_the_previous_one` fails with 0.6.0 at 16.6 MB. Copies that are uneven already are not evened out.

@@ -8,9 +8,10 @@
 
 **Fix.** A holder whose raw copy was wrong is left out while another listed holder has a working connection, and has neither refused the slice nor sent it wrong.
 
-**Still open**, as a second test by a model showed: while the intact holder's connections fail, the corrupt one is tried again and uses up the attempts. No fix was tried.
-Leaving it out would fail downloads whose only reachable holder was wrong once. `wait_for_the_silent_holder_of_a_slice_whose_other_copy_is_corrupt` is the expected failure.
+**That was incomplete**, as a second test by a model showed: while the intact holder's connections failed, the corrupt one was tried again and used up the attempts.
+Leaving it out altogether would fail downloads whose only reachable holder was wrong once. So each holder now has its own four raw attempts, and the download
+ends only once every holder has used them or has failed for the timeout.
 
-**Test.** `wait_for_the_busy_holder_of_a_slice_whose_other_copy_is_corrupt` in crates/client/tests/transfers.rs.
+**Tests.** `wait_for_the_busy_holder_of_a_slice_whose_other_copy_is_corrupt` and `wait_for_the_silent_holder_of_a_slice_whose_other_copy_is_corrupt` in crates/client/tests/transfers.rs.
 
-**Cost.** The download waits for the slower holder even if the first has repaired its copy meanwhile.
+**Cost.** The download waits for the slower holder even if the first has repaired its copy meanwhile. With two corrupt copies, a slice is read about nine times instead of five.

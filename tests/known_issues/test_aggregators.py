@@ -1,11 +1,8 @@
 """What an aggregator knows of its disk and its memory."""
 
-from tests.support.command import wait_until
-from tests.support.disk_errors import DiskErrors
 from tests.support.disks import flip_bit
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.memory import read_code_budget
-from tests.support.norm_limit import set_limit_on_full_disks, start_small_cluster
 from tests.support.resources import get_resident_bytes
 
 
@@ -32,35 +29,3 @@ def test_mapped_code_fits_the_smallest_budget(start_cluster, workload):
     mapped_bytes = get_resident_bytes(cluster.get_pid("aggregator-0"), "RssFile")
     with check_promise():
         assert mapped_bytes <= read_code_budget(cluster, "aggregator-0")
-
-
-@known_bug("N188", "a sum that is computed again for its norms needs space that no admission has counted")
-def test_norm_limit_in_an_open_round_needs_no_disk_space(start_cluster, tmp_path):
-    cluster, workload = start_small_cluster(start_cluster, tmp_path)
-    round_number = cluster.open_round(cutoff="5m", deadline="5m")
-    workload.start_submits(cluster, round_number, [1, 2])
-    set_limit_on_full_disks(cluster, round_number, 3)
-    cluster.run_command("round", "decline", round_number, site=3).expect_success()
-    status = wait_until(
-        cluster.get_status,
-        "commit or failing disk",
-        lambda status: (
-            not status["live_round"] or any(node["state"] == "disk_failing" for node in status["nodes"])
-        ),
-    )
-    with check_promise():
-        assert status["latest_committed_round"] == round_number
-
-
-@known_bug("N190", "the same wrong bytes in two reads count as a damaged file")
-def test_repeated_wrong_read_does_not_delete_the_last_copy(start_cluster, workload):
-    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, coordinators=1, slices=1)
-    workload.run_round(cluster)
-    errors = DiskErrors(cluster, "aggregator-0")
-    (path,) = cluster.get_data_directory("aggregator-0").glob("sums/round-1-*-final-*")
-    cluster.wipe_disk("aggregator-1")
-    cluster.kill_nodes("aggregator-0")
-    errors.corrupt_reads(path)
-    cluster.start_nodes("aggregator-0")
-    with check_promise():
-        assert path.exists()

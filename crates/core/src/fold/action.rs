@@ -69,7 +69,7 @@ pub enum Action<B> {
     DiscardTask(TaskId),
     /// Deletes a stored sum that does not match its digest.
     DiscardSum(SumKey),
-    /// Checks a synced sum against its digest. If it is damaged, deletes it and calls `handle_sum_removed`.
+    /// Checks a synced sum against its digest. If it is damaged, quarantines it and calls `handle_sum_removed`.
     VerifySum(SumKey),
     /// Writes an extent: buffers with their offsets from `address`. A file's first write creates it. `handle_log_written`.
     WriteLog {

@@ -171,3 +171,24 @@ fn keep_slices_within_the_memory_limits_when_aggregators_are_lost() {
     let request = Request::OpenRound { request_id: harness.sequence, options: build_options(None) };
     assert_eq!(harness.get_error_code(&Identity::FIRST_OPERATOR, request), Some(ErrorCode::Conflict));
 }
+
+#[test]
+fn keep_owners_and_replicas_while_a_failover_would_not_fit() {
+    let mut harness = Harness::new(2, 4, 8);
+    let slot_bytes = compute_costs(&harness, None).owner_bytes;
+    // The other three could own the lost slices, but aggregator 1 cannot hold a copy of all eight.
+    set_available_bytes(&mut harness, [6 * slot_bytes; 4]);
+    harness.start_round(None);
+    harness.scripts[0].is_silent = true;
+    harness.run_for(20_000);
+    harness.finish_pass(0);
+    assert_eq!(harness.count_slices(), [2; 4]);
+    assert!(harness.scripts.iter().all(|script| script.sums.len() <= 4));
+    assert!(harness.get_status().warnings.iter().any(|warning| warning.contains("waiting for disk space")));
+
+    harness.scripts[0].is_silent = false;
+    harness.run_for(REPORT_INTERVAL_MS);
+    harness.finish_pass(0);
+    assert!(harness.fixture.get_round().get_manifest().is_some());
+    assert_eq!(Vec::from_iter(harness.scripts.iter().map(|script| script.sums.len())), [4; 4]);
+}

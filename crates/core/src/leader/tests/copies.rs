@@ -172,3 +172,54 @@ fn order_no_repair_beyond_the_sums_that_the_memory_can_index() {
         assert_eq!(harness.get_assignment(1).copies.len(), expected_count);
     }
 }
+
+/// Moves a sum of aggregator 0 to its quarantine.
+fn quarantine_first_sum(harness: &mut Harness) -> SumKey {
+    let key = harness.scripts[0].sums.pop_first().unwrap();
+    harness.scripts[0].cold.quarantined_keys = vec![key];
+    harness.run_for(REPORT_INTERVAL_MS);
+    key
+}
+
+#[test]
+fn delete_a_quarantined_file_only_after_its_repair() {
+    let mut harness = Harness::new(2, 4, 4);
+    harness.run_round();
+    let key = quarantine_first_sum(&mut harness);
+    harness.run_for(60_000);
+    assert_eq!(harness.get_assignment(0).replaced_sums, []);
+    harness.execute_copies();
+    assert_eq!(harness.get_assignment(0).replaced_sums, [key]);
+}
+
+#[test]
+fn delete_a_quarantined_file_on_full_disks_once_the_other_copy_is_verified() {
+    let mut harness = Harness::new(2, 3, 3);
+    harness.run_round();
+    for script in &mut harness.scripts {
+        (script.resources.disk_available_bytes, script.cold.verification_id) = (0, Some(0));
+    }
+    let key = quarantine_first_sum(&mut harness);
+    harness.run_for(60_000);
+    assert_eq!(harness.get_assignment(0).replaced_sums, []);
+    for index in 0..3 {
+        harness.scripts[index].cold.verification_id = Some(harness.get_assignment(index).verification_id);
+    }
+    harness.run_for(2000);
+    assert_eq!(harness.get_assignment(0).replaced_sums, [key]);
+}
+
+#[test]
+fn delete_a_quarantined_file_of_the_live_round_only_if_its_sum_is_not_accepted() {
+    for is_accepted in [false, true] {
+        let mut harness = Harness::new(4, 3, 3);
+        harness.start_round(Some(1));
+        harness.seal_sum(harness.fixture.build_chain()[1].name);
+        if is_accepted {
+            harness.execute_copies();
+        }
+        assert_eq!(harness.fixture.get_round().acceptance.is_some(), is_accepted);
+        quarantine_first_sum(&mut harness);
+        assert_eq!(harness.get_assignment(0).replaced_sums.is_empty(), is_accepted);
+    }
+}
