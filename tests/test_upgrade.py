@@ -1,8 +1,13 @@
 """A rolling upgrade under load. The failpoint `next-release` makes `site set` a new log entry."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from threading import Event
 
+import pytest
+
+from tests.support.cluster import Cluster
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY, wait_until
 from tests.test_backup import create_backup, restore_backup
 
@@ -73,3 +78,58 @@ def test_backup_of_a_later_release_is_not_restored(start_cluster, workload):
     backup_path = create_backup(cluster)
     cluster.kill_nodes("coordinator-0")
     restore_backup(cluster, backup_path, "coordinator-0", "--replace").expect_error(EXIT_USAGE, "upgrade it")
+
+
+@pytest.mark.skipif(
+    "SHARDFOLD_PREVIOUS_BINARY" not in os.environ, reason="SHARDFOLD_PREVIOUS_BINARY is not set"
+)
+@pytest.mark.parametrize("roles", [("coordinator", "aggregator"), ("aggregator", "coordinator")])
+def test_rolling_upgrade_from_the_previous_release(start_cluster, workload, roles):
+    previous = start_cluster(
+        workload.model_path, workload.sites, binary=Path(os.environ["SHARDFOLD_PREVIOUS_BINARY"])
+    )
+    current, is_upgraded = Cluster(previous.directory), Event()
+    previous.run_command("settings", "set", max_magnitude=2**100, keep_rounds=7).expect_success()
+
+    def run_rounds():
+        while not is_upgraded.is_set():
+            for clients in (previous, current):
+                round_number = clients.open_round()
+                submits = workload.start_submits(clients, round_number, max_rate=workload.get_rate(2))
+                workload.check_commit(clients, round_number, submits)
+
+    def restart_node(release, node):
+        release.kill_nodes(node)
+        release.start_nodes(node)
+        release.wait_until_healthy()
+
+    def use_new_entry():
+        return current.run_command("settings", "set", max_norm_ratio=1000, site_timeout="50s")
+
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(run_rounds)
+        try:
+            nodes = [node for role in roles for node in previous.list_nodes(role)]
+            for index, node in enumerate(nodes):
+                assert use_new_entry().expect_error(EXIT_REFUSED)["error"] == "upgrade_required"
+                assert (
+                    current.run_command("settings", "set", keep_rounds=8 + index).expect_success()[
+                        "site_timeout_ms"
+                    ]
+                    == 30_000
+                )
+                restart_node(current, node)
+                if node.endswith("-0"):
+                    restart_node(previous, node)
+                    restart_node(current, node)
+            wait_until(lambda: use_new_entry().exit_code == 0, "raised feature version")
+        finally:
+            is_upgraded.set()
+        load.result()
+    expected = {"site_timeout_ms": 50_000, "keep_rounds": 7 + len(nodes), "max_norm": None}
+    for clients in (previous, current):
+        settings = clients.run_command("settings", "show").expect_success()
+        assert settings.items() >= expected.items()
+        assert settings["max_magnitude"] == pytest.approx(2**100)
+        workload.run_round(clients)
+    assert settings["max_norm_ratio"] == 1000
