@@ -4,6 +4,7 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, wait_until
+from tests.support.object_store import BUCKET
 from tests.support.recovery import (
     LostPeriod,
     recover_after_all_reports,
@@ -15,6 +16,8 @@ from tests.support.recovery import (
     wait_for_warning,
 )
 from tests.support.reference import assert_same_tensors, generate_vector
+from tests.test_archive import create_cluster, store  # noqa: F401
+from tests.test_archive_outages import start_follower
 from tests.test_backup import publish_rounds
 from tests.test_diverged_logs import lose_changes
 from tests.test_keys import copy_file, expect_refusal
@@ -376,3 +379,14 @@ def test_aggregator_that_both_lost_logs_removed_stays_removed(start_cluster, wor
     restore_coordinators(cluster, first_snapshots)
     period.recover_with_current_nodes()
     assert "aggregator-4" not in [node["name"] for node in cluster.get_status()["nodes"]]
+
+
+def test_merge_keeps_an_archive_stopped(create_cluster, workload):  # noqa: F811
+    cluster = create_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=4)
+    url = f"s3://{BUCKET}/stopped-in-lost-log"
+    start_follower(cluster, url).kill()
+    with lose_changes(cluster) as period:
+        cluster.run_command("archive", url, "--stop").expect_success()
+    cluster.run_command("site", "revoke", 4).expect_success()
+    period.recover_with_current_nodes()
+    assert cluster.get_status()["archives"] == []

@@ -358,3 +358,75 @@ def test_recovery_ends_a_timeline_that_no_aggregator_has_stored(start_cluster, w
     recover_after_all_reports(cluster)
     cluster.wait_until_healthy()
     workload.check_output(cluster.fetch_round(round_number))
+
+
+def test_one_of_three_failure_domains_confirms_nothing_after_a_recovery(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=3)
+    snapshots = save_coordinators(cluster)
+    workload.run_round(cluster)
+    cluster.kill_nodes("aggregator-0")
+    restore_coordinators(cluster, snapshots)
+    wait_for_silent_aggregators(cluster, ["aggregator-0"])
+    recover_after_all_reports(cluster, "--skip-silent")
+    cluster.run_command("site", "revoke", 4).expect_success()
+    cluster.kill_nodes("aggregator-1")
+    result = cluster.run_command("site", "revoke", 3, leader_timeout="4s")
+    assert result.exit_code == EXIT_UNAVAILABLE
+
+
+@pytest.mark.parametrize("is_suspended", [True, False])
+def test_restore_skips_the_scheduled_rounds_that_no_aggregator_has_stored(cluster, workload, is_suspended):
+    snapshots, aggregators = save_coordinators(cluster), cluster.list_nodes("aggregator")
+    cluster.run_command("schedule", "set", every="1s", cutoff="10m", deadline="10m").expect_success()
+    announced = cluster.run_command("round", "next", site=1).expect_success()["round"]
+    cluster.run_command("site", "set", 4, max_weight=10**9).expect_success()
+    if not is_suspended:
+        snapshots = save_coordinators(cluster)
+    with fail_metadata_writes(cluster, aggregators):
+        for _ in range(2):
+            abort = cluster.start_command("round", "abort", announced)
+            announced = cluster.run_command("round", "next", after=announced, site=1).expect_success()[
+                "round"
+            ]
+            abort.kill()
+        cluster.kill_nodes(*snapshots)
+    if not is_suspended:
+        # Only the memory of the aggregators shows that the copy is old.
+        cluster.kill_nodes(*aggregators)
+        cluster.spawn_nodes(aggregators)
+    restore_coordinators(cluster, snapshots)
+    if is_suspended:
+        recover_after_all_reports(cluster)
+    else:
+        cluster.run_command("round", "abort", 1).expect_success()
+    opened = cluster.run_command("round", "next", after=1, site=1).expect_success()["round"]
+    assert announced < opened < 1000
+    assert cluster.run_command("round", "show", announced).last_line["error"] == "expired"
+    workload.check_commit(cluster, opened, workload.start_submits(cluster, opened))
+
+
+def expect_site_error(cluster, text):
+    wait_until(
+        lambda: cluster.run_command("round", "list", site=1, leader_timeout="1s").expect_error(
+            EXIT_UNAVAILABLE
+        ),
+        f"error with {text!r}",
+        lambda error: text in error["message"] and "`shardfold status`" in error["message"],
+    )
+
+
+def test_site_is_told_that_a_restarted_coordinator_waits_for_the_others(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=3, aggregators=2)
+    stopped, restarted = set(cluster.list_nodes("coordinator")) - {cluster.get_leader()}
+    cluster.kill_nodes(stopped, restarted)
+    cluster.spawn_nodes([restarted])
+    expect_site_error(cluster, "has restarted, and votes once enough other coordinators run")
+    cluster.start_nodes(stopped)
+    workload.run_round(cluster)
+
+
+def test_site_is_told_that_restarted_coordinators_wait_for_aggregators(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=2)
+    cluster.kill_nodes("aggregator-0", "coordinator-0")
+    cluster.start_nodes("coordinator-0")
+    expect_site_error(cluster, "have restarted, and answer once enough aggregators run")

@@ -24,6 +24,10 @@ It has no effect with three coordinators, or during a change of the membership.
 **Test.** `test_majority_of_five_replaces_a_leader_that_reaches_only_one_peer`. `test_round_commits_after_a_restart_beside_a_stopped_coordinator` is an
 expected failure.
 
+**Fixed: the error.** A site read only that no coordinator "is the leader", or that the cluster "is recovering from a restart". Now a coordinator whose
+gate has waited for over 2 s, and a leader that waits for aggregators or is suspended, each name that cause and refer to `shardfold status`. Within the 2 s the reply stays
+`NotLeader`, which clients use to shorten their waits. The tests are the two `test_site_is_told_that_…` in `tests/test_restore_evidence.py`.
+
 ## A restart with one of only two failure domains
 
 Release 0.4.0 served this case, and [K25](K25-two-old-disks.md)'s fix stopped that. With the domains A and B, a rule can have only two of these:

@@ -8,11 +8,14 @@ copies there.
 **Cause.** Hosts and the spelling of domains were compared only within the inventory file.
 
 **Fix.** Each new node is also compared with the cluster's members, before any node is added. A test of this fix, by a model, bypassed it with two
-concurrent commands, so `node add` now locks its directory. Commands on different copies of that directory are not excluded.
+concurrent commands, so `node add` locks its directory. Commands on different copies of that directory still passed: all 4 of 4 on a slow link.
 
-**Test.** tests/test_firewalls.py, `test_added_aggregator_has_the_failure_domain_of_a_member_on_its_host`, and tests/test_node_add.py.
+From feature version 7 the same check also runs when the entry is applied. A check of the request on the leader would not do, because the
+other additions may be proposed and not applied yet. Loopback addresses are exempt in both places, so a local cluster needs no flag in its state.
+
+**Tests.** tests/test_firewalls.py, `test_added_aggregator_has_the_failure_domain_of_a_member_on_its_host`, tests/test_node_add.py, and
+`host_gets_one_failure_domain_from_feature_version_7`.
 
 **Cost.** A host changes its domain only after its aggregators are removed.
 
-**Open.** The check is in the client, because the nodes of a local cluster share a host on purpose. The expected failure is
-`test_additions_from_copies_of_the_directory_give_one_host_one_failure_domain` in tests/known_issues/test_concurrent_commands.py.
+**Not covered.** A merge of diverged logs keeps the aggregators that each has added, without this check.

@@ -16,16 +16,21 @@ that stores the opening. `announcement_waits_longer_if_no_aggregator_has_stored_
 
 **Cost.** Those replies wait for one write of the head, which was not measured. A request that names the round, such as `round show` or an offer, does not wait.
 
-**What remains.** The number is used again if no aggregator stores the opening in that time, or before the coordinators are lost.
-`test_restore_keeps_the_number_of_a_round_that_no_aggregator_has_stored` is an expected failure.
+**Second fix.** The number was still used again if no aggregator stored the opening in that time. From feature version 7, a known restore skips one number for each
+interval of the schedule that has begun since its last known opening, because no more rounds can have opened. A restore is known by a recovery, or by data directories that are copies.
+`test_restore_skips_the_scheduled_rounds_that_no_aggregator_has_stored` has both, with two unstored openings.
 
-**Why no rule removes it.** Take an opening that none of the aggregators which later report has stored. The coordinators are lost just before it in one history, and after its announcement in the other. Both leave
+Continuing at the Unix time, as `--skip-silent` does, would need no arithmetic on the schedule. But every restore would then give numbers of 13 digits, whereas an hourly schedule now skips a few.
+The skip has its own field, because `has_discarded_changes` takes a change of the other one for a skipped aggregator.
+
+**What remains.** A round that an unconfirmed `round open` or `schedule set` has opened, whose command has not succeeded
+(the expected failure `test_restore_keeps_the_number_of_an_unconfirmed_round`). And disk snapshots that no reporting aggregator tells from a restart.
+
+**Why no rule removes all of it.** Take an opening that none of the aggregators which later report has stored. The coordinators are lost just before it in one history, and after its announcement in the other. Both leave
 the same disks, so the recovered cluster gives the next round the same number in both. A rule must therefore give up one of these:
 
 | Give up | Effect |
 |---|---|
 | Announcing a round that no write quorum has stored | The first fix tried that, and a round aborted without any site having heard of it (N165) |
 | That, and the cutoff's fixed time: start it once the opening is stored | A leader that is elected during the outage cannot tell whether its predecessor announced the round, so it would admit late sites or abort as in N165. A logged announcement would tell it, at the cost of a new state for every round. Not built |
-| Consecutive numbers | Every restore with a schedule would skip as `--skip-silent` does. So would every restart of most coordinators, because it cannot be told from a boot on snapshots |
-
-Each costs every cluster with a schedule, whereas the reuse takes the loss of the coordinators' disks during an outage of the aggregators.
+| Consecutive numbers | The second fix gives them up after a known restore with a schedule. The rest would take a skip after every restore, and after every restart of most coordinators, because that cannot be told from a boot on snapshots |

@@ -3,11 +3,10 @@
 import contextlib
 import signal
 
-from tests.support.command import EXIT_UNAVAILABLE, wait_until
+from tests.support.command import wait_until
 from tests.support.disks import restore_disk, save_disk
 from tests.support.duplicates import FloatingAddress, choose_free_port, start_duplicate
 from tests.support.known_bugs import check_promise, known_bug
-from tests.support.object_store import BUCKET
 from tests.support.recovery import (
     LostPeriod,
     fail_metadata_writes,
@@ -17,9 +16,6 @@ from tests.support.recovery import (
     save_coordinators,
     wait_for_silent_aggregators,
 )
-from tests.test_archive import create_cluster, store  # noqa: F401
-from tests.test_archive_outages import start_follower
-from tests.test_diverged_logs import lose_changes
 from tests.test_merges import commit_round_on_removed_nodes
 
 
@@ -92,24 +88,20 @@ def test_restore_keeps_more_records_than_the_aggregators_have_space_for(start_cl
         assert recovered["missing_rounds"] == []
 
 
-@known_bug("N143", "a round that no aggregator has stored is announced, and a restore frees its number")
-def test_restore_keeps_the_number_of_a_round_that_no_aggregator_has_stored(cluster):
+@known_bug("N143", "an unconfirmed `round open` is announced, and a restore frees its number")
+def test_restore_keeps_the_number_of_an_unconfirmed_round(cluster):
     snapshots, aggregators = save_coordinators(cluster), cluster.list_nodes("aggregator")
-    cluster.run_command("schedule", "set", every="1s", cutoff="10m", deadline="10m").expect_success()
-    cluster.run_command("round", "next", site=1).expect_success()
     cluster.run_command("site", "revoke", 4).expect_success()
     with fail_metadata_writes(cluster, aggregators):
-        abort = cluster.start_command("round", "abort", 1)
-        announced = cluster.run_command("round", "next", after=1, site=1).expect_success()["round"]
-        abort.kill()
+        opening = cluster.start_command("round", "open")
+        announced = cluster.run_command("round", "next", site=1).expect_success()["round"]
+        opening.kill()
         cluster.kill_nodes(*snapshots)
     restore_coordinators(cluster, snapshots)
     recover_after_all_reports(cluster)
-    shown = wait_until(
-        lambda: cluster.run_command("round", "show", announced), "round", lambda result: result.exit_code == 0
-    )
+    opened = cluster.open_round()
     with check_promise():
-        assert shown.last_line["state"] == "aborted"
+        assert opened > announced
 
 
 @known_bug("N187", "a copy resumes without the rounds of aggregators that it has removed and that are down")
@@ -124,33 +116,3 @@ def test_restore_keeps_a_round_whose_removed_holders_are_down(start_cluster, wor
     result = cluster.run_command("round", "show", round_number)
     with check_promise():
         assert result.exit_code == 0
-
-
-@known_bug("N204", "a merge starts an archive again that one of the logs has stopped")
-def test_merge_keeps_an_archive_stopped(create_cluster, workload):  # noqa: F811
-    cluster = create_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=4)
-    url = f"s3://{BUCKET}/stopped-in-lost-log"
-    start_follower(cluster, url).kill()
-    with lose_changes(cluster) as period:
-        cluster.run_command("archive", url, "--stop").expect_success()
-    cluster.run_command("site", "revoke", 4).expect_success()
-    period.recover_with_current_nodes()
-    archives = cluster.get_status()["archives"]
-    with check_promise():
-        assert archives == []
-
-
-@known_bug("N205", "a recovery forgets the registration of a skipped aggregator", is_race=True)
-def test_one_of_three_failure_domains_confirms_nothing_after_a_recovery(start_cluster, workload):
-    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=3)
-    snapshots = save_coordinators(cluster)
-    workload.run_round(cluster)
-    cluster.kill_nodes("aggregator-0")
-    restore_coordinators(cluster, snapshots)
-    wait_for_silent_aggregators(cluster, ["aggregator-0"])
-    recover_after_all_reports(cluster, "--skip-silent")
-    cluster.run_command("site", "revoke", 4).expect_success()
-    cluster.kill_nodes("aggregator-1")
-    result = cluster.run_command("site", "revoke", 3, leader_timeout="4s")
-    with check_promise():
-        assert result.exit_code == EXIT_UNAVAILABLE

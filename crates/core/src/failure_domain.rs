@@ -1,6 +1,9 @@
 //! The rule for where copies must be: a sum is replicated when aggregators in two failure domains hold it.
 
-use crate::settings::NodeSpec;
+use std::net::IpAddr;
+
+use crate::error::{Error, ErrorCode, Result};
+use crate::settings::{NodeRole, NodeSpec};
 
 pub fn get_failure_domain(spec: &NodeSpec) -> &str {
     fail::fail_point!("bug-one-domain", |_| spec.name.as_str());
@@ -25,4 +28,30 @@ pub fn find_independent_pair<'a, T: Copy>(
 
 pub fn has_independent_pair<'a>(specs: impl IntoIterator<Item = &'a NodeSpec>) -> bool {
     find_independent_pair(specs, |spec| spec).is_some()
+}
+
+/// The inventory stores each host in one spelling.
+fn get_private_host(spec: &NodeSpec) -> &str {
+    spec.private_address.rsplit_once(':').map_or(&spec.private_address, |(host, _)| host)
+}
+
+/// Refuses failure domains that would let both copies of a slice share a machine or a rack.
+///
+/// Loopback addresses are exempt: such a cluster is on one machine, and only emulates several.
+pub fn check_domain_pair(first: &NodeSpec, second: &NodeSpec) -> Result<()> {
+    if first.role != NodeRole::Aggregator || second.role != NodeRole::Aggregator || !are_independent(first, second) {
+        return Ok(());
+    }
+    let domains = format!("failure domains {:?} and {:?}", first.failure_domain, second.failure_domain);
+    let host = get_private_host(first);
+    let is_loopback =
+        host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|address: IpAddr| address.is_loopback());
+    let message = if first.failure_domain.trim().to_lowercase() == second.failure_domain.trim().to_lowercase() {
+        format!("the {domains} differ only in case or spaces")
+    } else if !is_loopback && host.eq_ignore_ascii_case(get_private_host(second)) {
+        format!("{} and {} share the host {host}, but have the {domains}", first.name, second.name)
+    } else {
+        return Ok(());
+    };
+    Err(Error::new(ErrorCode::InvalidArgument, message))
 }

@@ -55,6 +55,8 @@ pub struct RaftNode {
     membership_lock: tokio::sync::Mutex<()>,
     /// Why this coordinator does not vote, and the remedy.
     warning: Mutex<Option<String>>,
+    /// The restart gate has waited for silent coordinators beyond its grace period.
+    is_gate_overdue: AtomicBool,
     is_disk_hung: AtomicBool,
     is_log_confirmed: AtomicBool,
     /// The address of the last leader that this coordinator knows. Its own files may not list that one.
@@ -77,6 +79,7 @@ impl RaftNode {
             vote_lock: Default::default(),
             membership_lock: Default::default(),
             warning: Mutex::default(),
+            is_gate_overdue: AtomicBool::default(),
             is_disk_hung: AtomicBool::new(false),
             leader_address: Mutex::default(),
             reachability: Mutex::default(),

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -35,6 +36,11 @@ impl RaftNode {
         Ok(&self.running.get_or_init(|| (raft, floor)).0)
     }
 
+    /// Returns whether this coordinator does not vote, because too few of the others have answered since its restart.
+    pub fn is_blocked_by_gate(&self) -> bool {
+        self.is_gate_overdue.load(Ordering::Relaxed) && self.get_raft().is_none()
+    }
+
     async fn wait_for_gate(&self, trust_disk: bool) -> anyhow::Result<Floor> {
         let started_at = Instant::now();
         let (own_report, mut members) = self.storage.build_report().await?;
@@ -43,7 +49,6 @@ impl RaftNode {
         let mut called_addresses = BTreeSet::new();
         let mut configured_addresses = self.peers.configured_addresses.clone();
         let mut calls = FuturesUnordered::new();
-        let mut is_logged = false;
         let mut continuities = BTreeMap::new();
         let mut floor = loop {
             let is_overdue = started_at.elapsed() > GRACE_PERIOD;
@@ -58,7 +63,7 @@ impl RaftNode {
                 Decision::Wait { silent, required_count } => {
                     let warning = describe_gate(&self.name, &silent, required_count);
                     // A short wait is normal: `status` shows it, and the log does not.
-                    if is_overdue && !std::mem::replace(&mut is_logged, true) {
+                    if is_overdue && !self.is_gate_overdue.swap(true, Ordering::Relaxed) {
                         tracing::warn!("{warning}");
                     }
                     *self.warning.lock() = Some(warning);

@@ -413,6 +413,11 @@ impl Service {
             (None, Some(Identity::Operator { .. }), Request::GetStatus) => {
                 Response::Status(Box::new(build_own_status(&raft_node)))
             }
+            (None, ..) if raft_node.is_blocked_by_gate() && !identity.is_some_and(Identity::is_node) => {
+                Response::Error(restore_check::build_restart_error(
+                    "this coordinator has restarted, and votes once enough other coordinators run to confirm its state",
+                ))
+            }
             (leader, ..) => Response::NotLeader(leader),
         }
     }

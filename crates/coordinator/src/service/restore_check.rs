@@ -22,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::mirrors::check_position_report;
 use super::recovery::{Findings, recover_state};
-use crate::clock::get_boot_time;
+use crate::clock::{get_boot_time, get_wall_time};
 use crate::consensus::{Continuity, RaftNode};
 use crate::types::{Proposal, Raft};
 
@@ -63,6 +63,11 @@ pub async fn propose_command_as(raft_node: &RaftNode, caller: Option<Identity>, 
         .map(drop)
 }
 
+pub fn build_beginning(raft_node: &RaftNode, continuity: Continuity) -> TimelineCommand {
+    let (timeline, is_copy) = (TimelineId(rand::random()), continuity == Continuity::Unknown);
+    raft_node.storage.machine.read_state().build_beginning(timeline, is_copy, get_wall_time())
+}
+
 /// An aggregator needs the model to start, and so to report what it has stored.
 pub fn build_start_response(state: &ClusterState) -> Result<Response> {
     let (name, vector) = (state.find_model_name(RoundId(u64::MAX)), state.get_model().vector.clone());
@@ -73,6 +78,14 @@ pub fn build_start_response(state: &ClusterState) -> Result<Response> {
         frozen: None,
         retired_ca_count: state.get_trusted_cas().first_index,
     })
+}
+
+/// Returns the refusal of a request that waits for the checks after a restart.
+pub fn build_restart_error(cause: &str) -> Error {
+    Error::new(
+        ErrorCode::Unavailable,
+        format!("{cause}; if this lasts, `shardfold status` shows an operator the remedy"),
+    )
 }
 
 pub fn format_silent_names(specs: &[&NodeSpec], reports: &PositionReports) -> String {
@@ -135,7 +148,8 @@ impl RestoreCheck {
         let (mut reports, mut logged_error) = (self.reports.subscribe(), None);
         while raft.is_leader() {
             if !has_begun_timeline(&machine.read_state(), self.timeline) && self.is_confirmed() {
-                let _ = propose_command(&self.raft_node, TimelineCommand::Begin(TimelineId(rand::random()))).await;
+                let beginning = build_beginning(&self.raft_node, *self.continuity.lock());
+                let _ = propose_command(&self.raft_node, beginning).await;
             }
             if has_begun_timeline(&machine.read_state(), self.timeline) {
                 self.raft_node.confirm_log().await;
@@ -199,6 +213,14 @@ impl RestoreCheck {
         })
     }
 
+    /// Like `build_refusal`, without the names of nodes and the remedies that only an operator has.
+    fn build_site_refusal(&self) -> Error {
+        build_restart_error(match self.raft_node.storage.machine.read_state().get_suspension() {
+            Some(_) => "the cluster is suspended, because its coordinators were restored from an old copy",
+            None => "the coordinators have restarted, and answer once enough aggregators run to confirm their state",
+        })
+    }
+
     pub async fn handle_request(
         &self,
         identity: Option<&Identity>,
@@ -226,9 +248,7 @@ impl RestoreCheck {
                 let recovery = self.wait_for_recovery(caller, options, attempt, collect_hellos);
                 timeout(Duration::from_millis(LONG_POLL_MS), recovery).await.unwrap_or(Ok(Response::Pending))
             }
-            (None | Some(Identity::Site { .. }), _) => {
-                Err(Error::new(ErrorCode::Unavailable, "the cluster is recovering from a restart"))
-            }
+            (None | Some(Identity::Site { .. }), _) => Err(self.build_site_refusal()),
             _ => Err(self.build_refusal()),
         }
     }

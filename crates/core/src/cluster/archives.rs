@@ -4,7 +4,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, check_argument};
+use super::setting_changes::{LostSettings, Setting};
+use super::{ClusterState, FeatureVersion, check_argument};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{RoundId, RoundSet};
 use crate::protocol::archive::{ArchiveChange, ArchiveDestination};
@@ -22,6 +23,8 @@ pub(crate) struct Archive {
 
 impl ClusterState {
     pub(super) fn change_archive(&mut self, destination: ArchiveDestination, change: ArchiveChange) -> Result<()> {
+        let is_recorded = !matches!(change, ArchiveChange::Record(_)) && self.has_feature_version(FeatureVersion::V7);
+        let keys = Vec::from_iter(is_recorded.then(|| Setting::Archive(&destination).build_key()));
         match (change, self.find_archive_index(&destination)) {
             (ArchiveChange::Start { first_round: None }, Ok(_)) | (ArchiveChange::Stop, Err(_)) => {}
             (ArchiveChange::Start { first_round: Some(first_round) }, Ok(index)) => {
@@ -48,6 +51,7 @@ impl ClusterState {
             }
             (ArchiveChange::Stop, Ok(index)) => _ = self.archives.remove(index),
         }
+        self.record_setting_changes(keys);
         Ok(())
     }
 
@@ -73,9 +77,13 @@ impl ClusterState {
         self.archives.iter().map(|archive| Archive { archived: RoundSet::new(), ..archive.clone() }).collect()
     }
 
-    /// After a fork, retention waits for the archives of both logs.
-    pub(super) fn merge_archives(&mut self, others: Vec<Archive>, has_forked: bool) {
-        self.archives.retain(|own| has_forked || others.iter().any(|other| other.destination == own.destination));
+    /// An archive that only one log has follows its last start or stop. Without a recorded one, it stays after a fork.
+    pub(super) fn merge_archives(&mut self, others: Vec<Archive>, lost: &LostSettings) {
+        let has_forked = !matches!(lost, LostSettings::All);
+        self.archives.retain(|own| {
+            !lost.contains(Setting::Archive(&own.destination))
+                || others.iter().any(|other| other.destination == own.destination)
+        });
         for mut other in others {
             match self.find_archive_index(&other.destination) {
                 Ok(index) => {
@@ -84,7 +92,12 @@ impl ClusterState {
                     }
                     self.archives[index] = other;
                 }
-                Err(_) => self.archives.push(other),
+                Err(_) => {
+                    let setting = Setting::Archive(&other.destination);
+                    if lost.contains(setting) || !self.timelines.has_change(setting) {
+                        self.archives.push(other);
+                    }
+                }
             }
         }
     }

@@ -9,7 +9,8 @@ use crate::digest::Digest;
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, TimelineId, Version};
 use crate::protocol::access::AccessChange;
-use crate::protocol::control::{Invitation, NewSite, RoundChange};
+use crate::protocol::archive::{ArchiveChange, ArchiveDestination};
+use crate::protocol::control::{Invitation, NewSite, RoundChange, Schedule};
 use crate::protocol::metadata::{MetadataHead, PositionReport};
 use crate::settings::{ClusterSettings, SettingValue};
 use crate::step::Constant;
@@ -229,6 +230,81 @@ fn merge_does_not_drain_an_aggregator_that_either_log_has_added_again() {
         merge_log(&mut restored, &lost);
         assert!(!restored.state.nodes[&name].is_draining, "{has_forked} {is_added_in_lost_log}");
         assert_eq!(restored.state.iterate_deferred_removals().count(), 0);
+    }
+}
+
+#[test]
+fn aggregator_whose_registration_is_lost_counts_in_the_write_quorum() {
+    let is_last_domain_enough = |fixture: &Fixture| fixture.state.is_write_quorum(|spec| spec.failure_domain == "2");
+    let mut lost = Fixture::new(1, 5, 2);
+    for index in 0..2 {
+        lost.state.nodes.get_mut(&get_name(index)).unwrap().registration = None;
+    }
+    assert!(is_last_domain_enough(&lost));
+    let mut restored = copy_fixture(&lost);
+    lost.commit(set_site_timeout(21_000));
+    merge_log(&mut restored, &lost);
+    for index in 0..2 {
+        assert!(!is_last_domain_enough(&restored));
+        restored.commit(Command::RemoveNode { node: get_name(index), checked_at: None });
+        assert!(!is_last_domain_enough(&restored));
+        restored.commit(Command::ConfirmRemoval { node: get_name(index) });
+    }
+    assert!(is_last_domain_enough(&restored));
+}
+
+#[test]
+fn merged_archive_follows_its_last_start_or_stop() {
+    let (start, stop) = (ArchiveChange::Start { first_round: None }, ArchiveChange::Stop);
+    let destination = ArchiveDestination { url: "s3://bucket".into(), endpoint: None };
+    let change_archive = |change| Command::ChangeArchive { destination: destination.clone(), change };
+    // Each change has the index of its log. The first start precedes the divergence.
+    for (feature_version, changes, expected_count) in [
+        (FeatureVersion::V7, vec![], 1),
+        (FeatureVersion::V7, vec![(0, stop)], 0),
+        (FeatureVersion::V7, vec![(1, stop)], 0),
+        (FeatureVersion::V7, vec![(0, start), (1, stop)], 0),
+        (FeatureVersion::V7, vec![(1, start), (0, stop)], 0),
+        (FeatureVersion::V7, vec![(0, stop), (1, start)], 1),
+        (FeatureVersion::V7, vec![(1, stop), (0, start)], 1),
+        (FeatureVersion::V6, vec![(0, stop)], 1),
+        (FeatureVersion::V6, vec![(1, stop)], 1),
+    ] {
+        let mut lost = Fixture::new(2, 2, 2);
+        lost.state.feature_version = feature_version;
+        lost.commit(change_archive(start));
+        let mut logs = [copy_fixture(&lost), lost];
+        commit_timeline(&mut logs[0], TimelineCommand::Begin(TimelineId(9)));
+        logs.iter_mut().for_each(|log| log.commit(set_max_weight(1, 7)));
+        for &(index, change) in &changes {
+            logs.iter_mut().for_each(|log| log.now_ms += 1000);
+            logs[index].commit(change_archive(change));
+        }
+        let [mut restored, lost] = logs;
+        merge_log(&mut restored, &lost);
+        assert_eq!(restored.state.archives.len(), expected_count, "{feature_version} {changes:?}");
+    }
+}
+
+#[test]
+fn restore_skips_the_numbers_that_the_schedule_can_have_used() {
+    let build_restored = |every_ms: Option<u64>| {
+        let mut fixture = Fixture::new(2, 2, 2);
+        let build_schedule = |every_ms| Schedule { every_ms, options: build_options(None), is_base_latest: false };
+        fixture.commit(Command::SetSchedule(every_ms.map(build_schedule)));
+        fixture
+    };
+    for (every_ms, expected_round) in [(None, 1), (Some(60_000), 2), (Some(1000), 5)] {
+        let [mut merged, mut copied, mut restarted, mut lost] = [every_ms; 4].map(build_restored);
+        lost.commit(set_site_timeout(21_000));
+        merged.now_ms += 3500;
+        merge_log(&mut merged, &lost);
+        for (fixture, is_copy) in [(&mut copied, true), (&mut restarted, false)] {
+            let beginning = fixture.state.build_beginning(TimelineId(9), is_copy, fixture.now_ms + 3500);
+            commit_timeline(fixture, beginning);
+        }
+        let next_rounds = [merged, copied, restarted].map(|fixture| fixture.state.get_next_round().0);
+        assert_eq!(next_rounds, [expected_round, expected_round, 1], "every_ms={every_ms:?}");
     }
 }
 

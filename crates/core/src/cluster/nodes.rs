@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, FeatureVersion, SliceMove, check_argument};
 use crate::error::{Error, ErrorCode, Result};
-use crate::failure_domain::has_independent_pair;
+use crate::failure_domain::{check_domain_pair, has_independent_pair};
 use crate::ids::{DiskId, Holder, Incarnation, NodeName, Version};
 use crate::settings::{NodeRole, NodeSpec};
 
@@ -14,6 +14,9 @@ pub struct Node {
     /// An aggregator's last start.
     pub registration: Option<Registration>,
     pub is_draining: bool,
+    /// Set by a recovery for an aggregator without a registration, because that may be among the lost entries.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    may_have_registered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,12 +35,17 @@ pub struct Shard {
 
 impl Node {
     fn new(spec: NodeSpec) -> Self {
-        Self { spec, registration: None, is_draining: false }
+        Self { spec, registration: None, is_draining: false, may_have_registered: false }
     }
 
     pub fn get_holder(&self) -> Option<Holder> {
         let Registration { disk, incarnation, .. } = self.registration?;
         Some(Holder { node: self.spec.name.clone(), disk, incarnation })
+    }
+
+    /// Returns whether this aggregator may have stored a head, and so counts in the quorums.
+    pub(super) fn is_quorum_member(&self) -> bool {
+        self.registration.is_some() || self.may_have_registered
     }
 
     fn is_active_aggregator(&self) -> bool {
@@ -99,6 +107,10 @@ impl ClusterState {
             let message = format!("node {name} exists with another role, address or failure domain");
             return Err(Error::new(ErrorCode::Conflict, message));
         }
+        // The client has checked this too, but before any concurrent addition was applied.
+        if self.has_feature_version(FeatureVersion::V7) && !self.nodes.contains_key(name) {
+            self.iterate_nodes().try_for_each(|member| check_domain_pair(member, &spec))?;
+        }
         self.nodes.entry(name.clone()).or_insert_with(|| Node::new(spec.clone()));
         self.change_node(name).is_draining = false;
         self.timelines.deferred_removals.remove(name);
@@ -125,7 +137,7 @@ impl ClusterState {
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
         self.check_remaining_nodes(self.get_node(name)?)?;
-        let removed = self.nodes.remove(name).filter(|node| node.registration.is_some());
+        let removed = self.nodes.remove(name).filter(Node::is_quorum_member);
         if let Some(node) = removed.filter(|_| self.has_feature_version(FeatureVersion::V5)) {
             self.timelines.unconfirmed_removals.insert(name.into(), node.spec);
         }
@@ -165,6 +177,13 @@ impl ClusterState {
         Ok(incarnation)
     }
 
+    /// Ends a recovery. The aggregators do not store the configuration again for a registration.
+    pub(super) fn mark_possible_registrations(&mut self) {
+        for node in self.nodes.values_mut().filter(|node| node.spec.role == NodeRole::Aggregator) {
+            node.may_have_registered = node.registration.is_none();
+        }
+    }
+
     pub(super) fn move_slices(&mut self, moves: Vec<SliceMove>) {
         for SliceMove { slice, epoch, owner } in moves {
             if let Some(shard) = self.shards.get_mut(slice.0 as usize).filter(|shard| shard.epoch == epoch)
@@ -173,6 +192,36 @@ impl ClusterState {
                 *shard = Shard { owner, epoch: epoch + 1 };
                 self.nodes_changed_at = self.version;
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::Command;
+    use crate::cluster::tests::Fixture;
+
+    #[test]
+    fn host_gets_one_failure_domain_from_feature_version_7() {
+        for (feature_version, host, expected) in [
+            (FeatureVersion::V7, "192.0.2.1", Some(ErrorCode::InvalidArgument)),
+            (FeatureVersion::V7, "[fd00::2]", Some(ErrorCode::InvalidArgument)),
+            (FeatureVersion::V7, "127.0.0.2", None),
+            (FeatureVersion::V7, "[::1]", None),
+            (FeatureVersion::V6, "192.0.2.1", None),
+        ] {
+            let mut fixture = Fixture::new(1, 2, 1);
+            fixture.state.feature_version = feature_version;
+            let [first, second] = [1, 2].map(|index| {
+                let (name, failure_domain) = (format!("added-{index}"), format!("rack-{index}"));
+                let private_address = format!("{host}:{index}");
+                Command::AddNode(NodeSpec { name, private_address, failure_domain, ..Default::default() })
+            });
+            fixture.commit(first.clone());
+            assert_eq!(fixture.apply(second).err().map(|error| error.code), expected, "{host}");
+            fixture.state.feature_version = FeatureVersion::V7;
+            fixture.commit(first);
         }
     }
 }

@@ -39,8 +39,8 @@ impl ClusterState {
             && self.nodes.values().any(|node| node.registration.is_some())
     }
 
-    fn iterate_registered_aggregators(&self) -> impl Iterator<Item = &NodeSpec> {
-        self.nodes.values().filter(|node| node.registration.is_some()).map(|node| &node.spec)
+    fn iterate_quorum_members(&self) -> impl Iterator<Item = &NodeSpec> {
+        self.nodes.values().filter(|node| node.is_quorum_member()).map(|node| &node.spec)
     }
 
     /// Returns whether the aggregators that `has_stored` a change confirm it: they are in two failure domains, or all
@@ -48,7 +48,7 @@ impl ClusterState {
     ///
     /// A snapshot from before a removal counts the removed aggregator's report, so this counts it among the others too.
     pub fn is_write_quorum(&self, has_stored: impl Fn(&NodeSpec) -> bool) -> bool {
-        let members = self.iterate_registered_aggregators().chain(self.timelines.unconfirmed_removals.values());
+        let members = self.iterate_quorum_members().chain(self.timelines.unconfirmed_removals.values());
         has_independent_pair(self.iterate_nodes().filter(|spec| has_stored(spec)))
             || self.iterate_nodes().any(&has_stored) && !has_independent_pair(members.filter(|spec| !has_stored(spec)))
     }
@@ -135,8 +135,8 @@ impl PositionReports {
     pub fn has_quorum(&self, state: &ClusterState) -> bool {
         let mut silent = self.list_silent_aggregators(state, &[]);
         // One that has never registered, and reports an empty disk, has never stored a head.
-        silent.retain(|spec| state.nodes[&spec.name].registration.is_some() || !self.has_empty_disk(&spec.name));
-        let reporting = state.iterate_registered_aggregators().filter(|spec| !silent.contains(spec));
+        silent.retain(|spec| state.nodes[&spec.name].is_quorum_member() || !self.has_empty_disk(&spec.name));
+        let reporting = state.iterate_quorum_members().filter(|spec| !silent.contains(spec));
         has_independent_pair(reporting) && !has_independent_pair(silent)
     }
 

@@ -281,6 +281,12 @@ impl ClusterState {
                 self.timelines.ends.entry(timeline).or_default();
             }
         }
+        if self.has_feature_version(FeatureVersion::V7) {
+            self.mark_possible_registrations();
+            if !has_further_log {
+                self.skip_scheduled_rounds(recovery.wall_time_ms);
+            }
+        }
         if is_v4 {
             self.skip_aggregators(recovery.skipped_aggregators, recovery.wall_time_ms);
         } else {
@@ -431,7 +437,7 @@ impl ClusterState {
             access,
             archives,
         } = other;
-        self.merge_archives(archives, has_forked);
+        self.merge_archives(archives, lost);
         let Revocations { site_generations, mut removed_nodes, operators } = revocations;
         self.merge_access(access, operators, lost);
         self.models.max_slice_count = self.models.max_slice_count.max(models.max_slice_count);

@@ -10,6 +10,7 @@ use super::timeline::Timelines;
 use super::{ClusterState, Command, Configuration, FeatureVersion};
 use crate::ids::{SiteId, UnixMillis, Version};
 use crate::protocol::access::AccessChange;
+use crate::protocol::archive::ArchiveDestination;
 use crate::protocol::metadata::{MetadataHead, Position};
 use crate::protocol::records::ActionRecord;
 use crate::statistics::Statistic;
@@ -28,13 +29,15 @@ pub(super) enum Setting<'a> {
     Invitation(SiteId),
     MaxWeight(SiteId),
     Drain(&'a str),
+    /// Whether this archive is started. It is recorded from feature version 7.
+    Archive(&'a ArchiveDestination),
 }
 
 const KEEP_ROUNDS: Setting = Setting::Cluster(SettingName::KeepRounds);
 
 impl Setting<'_> {
     /// The keys are stored.
-    fn build_key(self) -> String {
+    pub fn build_key(self) -> String {
         match self {
             Self::Cluster(SettingName::SiteTimeoutMs) => "site_timeout".into(),
             Self::Cluster(SettingName::IsContentProofRequired) => "content_proof".into(),
@@ -47,6 +50,7 @@ impl Setting<'_> {
             Self::Invitation(site) => format!("invitation/{site}"),
             Self::MaxWeight(site) => format!("max_weight/{site}"),
             Self::Drain(node) => format!("drain/{node}"),
+            Self::Archive(destination) => format!("archive/{destination}"),
         }
     }
 }
@@ -172,6 +176,10 @@ fn overrides_retention(first: &Timelines, second: &Timelines) -> bool {
 impl Timelines {
     pub(super) fn has_change(&self, setting: Setting) -> bool {
         self.setting_changes.contains_key(&setting.build_key())
+    }
+
+    pub(super) fn get_change_time(&self, setting: Setting) -> Option<UnixMillis> {
+        self.setting_changes.get(&setting.build_key()).map(|change| change.time_ms)
     }
 
     /// Returns whether this log has changed `setting` since it diverged from `other`.

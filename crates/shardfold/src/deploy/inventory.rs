@@ -7,7 +7,7 @@ use std::path::Path;
 use serde::Deserialize;
 use shardfold_config::{parse_toml, read_text};
 use shardfold_core::error::Result;
-use shardfold_core::failure_domain::are_independent;
+use shardfold_core::failure_domain::check_domain_pair;
 use shardfold_core::settings::{NodeRole, NodeSpec};
 use url::Host;
 
@@ -86,7 +86,10 @@ impl Inventory {
                     return Err(format!("two nodes have the {kind} {address}"));
                 }
             }
-            plans.iter().try_for_each(|other: &NodePlan| check_failure_domains(&other.spec, &plan.spec))?;
+            plans
+                .iter()
+                .try_for_each(|other: &NodePlan| check_domain_pair(&other.spec, &plan.spec))
+                .map_err(|error| error.message)?;
             plans.push(plan);
         }
         Ok(Self { service: file.service, plans })
@@ -103,29 +106,6 @@ impl Inventory {
         };
         domains.iter().find(is_critical).map(describe_domain).into_iter().collect()
     }
-}
-
-/// Refuses failure domains that would let both copies of a slice share a machine or a rack.
-///
-/// Loopback addresses are exempt: such a cluster is on one machine, and only emulates several.
-pub(super) fn check_failure_domains(first: &NodeSpec, second: &NodeSpec) -> std::result::Result<(), String> {
-    if first.role != NodeRole::Aggregator || second.role != NodeRole::Aggregator || !are_independent(first, second) {
-        return Ok(());
-    }
-    let domains = format!("failure domains {:?} and {:?}", first.failure_domain, second.failure_domain);
-    if first.failure_domain.trim().to_lowercase() == second.failure_domain.trim().to_lowercase() {
-        return Err(format!("the {domains} differ only in case or spaces"));
-    }
-    let (host, _) = parse_address(&first.private_address, 0)?;
-    let is_loopback = match &host {
-        Host::Domain(name) => name == "localhost",
-        Host::Ipv4(address) => address.is_loopback(),
-        Host::Ipv6(address) => address.is_loopback(),
-    };
-    if !is_loopback && host == parse_address(&second.private_address, 0)?.0 {
-        return Err(format!("{} and {} share the host {host}, but have the {domains}", first.name, second.name));
-    }
-    Ok(())
 }
 
 fn plan_node(role: NodeRole, entry: &NodeEntry, defaults: &AggregatorOptions) -> std::result::Result<NodePlan, String> {

@@ -8,6 +8,7 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use shardfold_client::Client;
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::failure_domain::check_domain_pair;
 use shardfold_core::gateway::split_address;
 use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::view::{NodeState, NodeStatus};
@@ -15,7 +16,7 @@ use shardfold_core::settings::{NodeRole, NodeSpec};
 use shardfold_transport::ca_chain::{CaChain, is_same_cluster};
 
 use super::directory::{ClusterDirectory, NodePlan};
-use super::inventory::{Inventory, check_failure_domains};
+use super::inventory::Inventory;
 use super::options::AggregatorOptions;
 use super::{LocalCluster, build_argument_error};
 use crate::Context;
@@ -250,7 +251,7 @@ fn select_new_plans<'a>(
             )));
         }
         if members.iter().all(|member| member.name != spec.name) {
-            members.iter().try_for_each(|member| check_failure_domains(member, spec)).map_err(build_argument_error)?;
+            members.iter().try_for_each(|member| check_domain_pair(member, spec))?;
         }
     }
     Ok(inventory.plans.iter().filter(|plan| !written_names.contains(&plan.spec.name)).collect())
