@@ -124,7 +124,7 @@ impl Cluster {
             return self.start_aggregators();
         }
         let node = get_aggregator_name(count);
-        let spec = NodeSpec { name: node.clone(), failure_domain: node.clone(), ..NodeSpec::default() };
+        let spec = NodeSpec { failure_domain: node.clone(), ..self.config.build_node_spec(count) };
         self.apply_command(Some(&Identity::AUTHORITY), Command::AddNode(spec)).expect("the name is new");
         self.running.push(Mirror { node, stored: None, assigned: Default::default() });
         self.register_aggregators();
