@@ -195,3 +195,19 @@ def train_sharded_adapter(operator, client):
 
 def test_peft_model_with_fsdp2_trains_its_adapter(cluster, operator, start_ranks):
     wait_for_results(start_ranks(2, train_sharded_adapter, operator, cluster.connect_site(1)))
+
+
+def train_with_data_parallelism(operator, client):
+    model = torch.nn.parallel.DistributedDataParallel(build_layer(0))
+    optimizer = torch.optim.SGD(model.parameters(), LEARNING_RATE)
+
+    def run_step(inputs):
+        optimizer.zero_grad()
+        model(inputs).sum().backward()
+        optimizer.step()
+
+    check_two_rounds(operator, client, model, torch.float32, run_step)
+
+
+def test_data_parallel_wrapper_trains_a_model_without_its_prefix(cluster, operator, start_ranks):
+    wait_for_results(start_ranks(2, train_with_data_parallelism, operator, cluster.connect_site(1)))
