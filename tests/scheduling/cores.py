@@ -5,6 +5,7 @@ import fcntl
 import math
 import os
 import random
+import re
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,11 +17,11 @@ SHARES_PER_CORE = 16
 _HEADROOM = 1.5
 _ISOLATED_CORE_COUNT = 4
 _MIN_CORE_COUNT_FOR_ISOLATION = 16
-# Every process starts threads in proportion to its cores: an idle cluster has 250 on 32 cores. The tests that
-# mostly wait are the majority at any instant, and would exhaust the thread IDs.
+# Every process starts threads in proportion to its cores: an idle cluster has 250 on 32 cores. The tests with
+# a load below one core are the majority, and would exhaust the thread IDs.
 _WAITING_TEST_CORE_COUNT = 8
-_WAITING_TEST_MAX_LOAD = 0.25
-_WAITING_TEST_MIN_SECONDS = 8
+# These keep all their threads, because fewer would make a memory bound easier to meet.
+_MEMORY_TEST_PATTERN = re.compile(r"memory|_cap\b|_cap_")
 _POLL_INTERVAL_SECONDS = 0.02
 # The first bytes of the lock file. Each later byte is one share.
 _QUEUE_OFFSET, _ISOLATED_CORES_OFFSET, _FIRST_SHARE_OFFSET = range(3)
@@ -43,11 +44,7 @@ class CorePool:
         # The limit lets a CPU-bound test start before the last waiting test has ended.
         share_count = min(math.ceil(duration.load * _HEADROOM * SHARES_PER_CORE), self._share_count * 3 // 4)
         cores = self._shared_cores
-        is_waiting = (
-            duration.load <= _WAITING_TEST_MAX_LOAD and duration.wall_seconds >= _WAITING_TEST_MIN_SECONDS
-        )
-        # Fewer threads would make a memory bound easier to meet.
-        if is_waiting and "memory" not in test_id:
+        if duration.load < 1 and not _MEMORY_TEST_PATTERN.search(test_id):
             cores = random.Random().sample(cores, min(len(cores), _WAITING_TEST_CORE_COUNT))
         with self._lock_shares(max(share_count, 1)):
             yield cores
