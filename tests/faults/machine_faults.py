@@ -18,7 +18,7 @@ from tests.support.command import Process, wait_until
 from tests.support.disks import FlippedBit, flip_bits, restore_disk, save_disk
 from tests.support.duplicates import start_duplicate
 from tests.support.network import DIRECTIONS, can_isolate_network
-from tests.support.recovery import restore_coordinators, save_coordinators
+from tests.support.recovery import restore_coordinators, retry_recover, save_coordinators
 
 # Relative frequencies. Every kind but "cluster-restart" affects one machine.
 _FAILURE_WEIGHTS = {
@@ -275,7 +275,7 @@ class FaultInjector:
             self._signal_nodes(plan, signal.SIGCONT)
         elif plan.kind == "rollback":
             restore_coordinators(self.cluster, self._coordinator_snapshots)
-            self.cluster.run_command("recover").expect_success()
+            retry_recover(self.cluster)
         elif plan.kind not in ("flip", "repeated-pause", "reset", "clock-step"):
             if plan.kind in _FAILPOINT_KINDS:
                 self._has_crashed = self.cluster.get_pid(plan.node) is None

@@ -67,6 +67,11 @@ def wait_for_warning(cluster: Cluster, text: str) -> None:
 
 def recover_after_all_reports(cluster: Cluster, *arguments: str) -> dict:
     wait_for_warning(cluster, "suspended")
+    return retry_recover(cluster, *arguments)
+
+
+def retry_recover(cluster: Cluster, *arguments: str) -> dict:
+    """Repeats `recover` while it is refused because of silent aggregators, and expects success."""
     return wait_until(
         lambda: cluster.run_command("recover", *arguments),
         "report of every aggregator",
