@@ -19,7 +19,7 @@ _ISOLATED_CORE_COUNT = 4
 _MIN_CORE_COUNT_FOR_ISOLATION = 16
 # Every process starts threads in proportion to its cores: an idle cluster has 250 on 32 cores. The tests with
 # a load below one core are the majority, and would exhaust the thread IDs.
-_WAITING_TEST_CORE_COUNT = 8
+_LIGHT_TEST_CORE_COUNT = 8
 # These keep all their threads, because fewer would make a memory bound easier to meet.
 _MEMORY_TEST_PATTERN = re.compile(r"memory|_cap\b|_cap_")
 _POLL_INTERVAL_SECONDS = 0.02
@@ -45,7 +45,7 @@ class CorePool:
         share_count = min(math.ceil(duration.load * _HEADROOM * SHARES_PER_CORE), self._share_count * 3 // 4)
         cores = self._shared_cores
         if duration.load < 1 and not _MEMORY_TEST_PATTERN.search(test_id):
-            cores = random.Random().sample(cores, min(len(cores), _WAITING_TEST_CORE_COUNT))
+            cores = random.Random().sample(cores, min(len(cores), _LIGHT_TEST_CORE_COUNT))
         with self._lock_shares(max(share_count, 1)):
             yield cores
 

@@ -35,7 +35,9 @@ def pytest_configure(config: pytest.Config) -> None:
         config.pluginmanager.register(WorkerScheduler(config))
         if config.getoption("--record-durations"):
             config.pluginmanager.register(CpuMeter())
-    elif config.getoption("--record-durations"):
+        return
+    config.pluginmanager.register(FailurePrinter(config))
+    if config.getoption("--record-durations"):
         if not config.getoption("numprocesses"):
             raise pytest.UsageError("--record-durations needs --numprocesses of at least 1")
         config.option.testrunuid = uuid.uuid4().hex
@@ -49,6 +51,20 @@ def deal_to_workers(items: list[pytest.Item], worker_count: int) -> list[pytest.
     of another's range.
     """
     return [item for index in reversed(range(worker_count)) for item in items[index::worker_count]]
+
+
+class FailurePrinter:
+    """Prints the error of each failure at once, so that a run that is killed still shows it."""
+
+    def __init__(self, config: pytest.Config):
+        self._config = config
+
+    def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
+        if report.failed:
+            error_lines = [line[:300] for line in report.longreprtext.splitlines() if line.startswith("E ")]
+            lines = [f"\n{report.nodeid} failed in its {report.when} phase", *error_lines[:5]]
+            self._config.get_terminal_writer().line("\n".join(lines))
+            self._config.get_terminal_writer().flush()
 
 
 class WorkerScheduler:
