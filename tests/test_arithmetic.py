@@ -81,7 +81,9 @@ def test_round_of_many_sites_uses_default_passes(start_cluster, tmp_path):
 @pytest.mark.parametrize("element_count", [1, 3, 65_537])
 def test_vector_may_be_shorter_than_the_slice_count(start_cluster, tmp_path, element_count):
     workload = Workload(tmp_path, range(1, 4), element_count)
-    workload.run_round(start_cluster(workload.model_path, workload.sites))
+    cluster = start_cluster(workload.model_path, workload.sites)
+    cluster.run_command("settings", "set", max_norm_ratio="none").expect_success()
+    workload.run_round(cluster)
 
 
 @pytest.mark.parametrize("options", [{}, {"slices": 13}, {"output_dtype": "f32"}], ids=str)

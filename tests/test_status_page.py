@@ -212,6 +212,7 @@ def test_past_rounds_fit_a_phone_and_name_their_sites(start_cluster, tmp_path, p
     workload, absent_sites = Workload(tmp_path / "updates", range(1, 6), 1000), range(101, 161, 2)
     np.save(workload.paths[3], np.full(1000, 1e20, np.float32))
     cluster = start_cluster(workload.model_path, [*workload.sites, *absent_sites])
+    cluster.run_command("settings", "set", max_norm_ratio="none").expect_success()
     workload.start_submits(cluster, cluster.open_round(workload.sites), [1, 3, 4, 5])
     cluster.wait_for_offers(1, [1, 3, 4, 5])
     workload.start_submit(cluster, 2, 1)

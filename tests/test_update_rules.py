@@ -1,6 +1,7 @@
 """Which updates a round admits: stale deltas, the declared kind, outliers and the operator's limits."""
 
 import json
+import signal
 
 import numpy as np
 import pytest
@@ -99,6 +100,7 @@ def test_round_that_states_its_kind_refuses_an_undeclared_update(cluster, worklo
 
 
 def test_outliers_are_named_to_operators_only(cluster, workload):
+    cluster.run_command("settings", "set", max_norm_ratio="none").expect_success()
     assert cluster.show_round(workload.run_round(cluster))["outliers"] == []
     replace_update(workload, 3, np.append(workload.vectors[3][1:], np.float32(-1e6)))
     replace_update(workload, 4, workload.vectors[4] / 1000)
@@ -121,6 +123,7 @@ def test_outliers_are_named_to_operators_only(cluster, workload):
 
 @pytest.mark.parametrize("option", ["max_norm", "max_magnitude"])
 def test_limit_refuses_an_offer_until_the_site_corrects_it(cluster, workload, option):
+    cluster.run_command("settings", "set", max_norm_ratio="none").expect_success()
     for invalid in ["0", "nan", "1e39"]:
         cluster.run_command("settings", "set", **{option: invalid}).expect_error(EXIT_USAGE)
     assert cluster.run_command("settings", "set", **{option: 1e5}).expect_success()[option] == 1e5
@@ -139,6 +142,7 @@ def test_limit_refuses_an_offer_until_the_site_corrects_it(cluster, workload, op
 
 def test_aggregators_drop_a_site_that_understates_its_magnitude(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)
+    cluster.run_command("settings", "set", max_norm_ratio="none").expect_success()
     round_number = cluster.open_round()
     submits = workload.start_submits(cluster, round_number, [1, 3, 4])
     cluster.environment["FAILPOINTS"] = "client-understate-magnitude=return"
@@ -203,6 +207,7 @@ def test_site_that_understates_its_norm_is_dropped(start_cluster, tmp_path):
     np.save(paths[1], np.ones(4096, np.float32))
     np.save(paths[2], np.full(4096, 63 / 64, np.float32))
     cluster = start_cluster(paths[1], paths, aggregators=3, coordinators=1)
+    cluster.run_command("settings", "set", max_norm_ratio="none").expect_success()
     round_number = offer_understated_norm(cluster, paths[1], max_norm=63)
     dropped, honest = [cluster.start_submit(site, path, round_number) for site, path in paths.items()]
     assert (
@@ -224,21 +229,32 @@ def test_true_norm_at_the_limit_survives_moved_slices(start_cluster, tmp_path):
     submit.wait_for_exit().expect_success()
 
 
-@pytest.mark.parametrize("max_norm", [2, 64])
+@pytest.mark.parametrize("max_norm", [63, 64])
 def test_norm_of_a_sum_from_before_a_restart_is_measured_again(start_cluster, tmp_path, max_norm):
+    """Only both slices together exceed 63. While the round is open, the paused owner keeps its slice."""
     update_path = tmp_path / "update.npy"
     np.save(update_path, np.ones(4096, np.float32))
-    cluster = start_cluster(update_path, [1], slices=1, aggregators=2, coordinators=1)
-    round_number = offer_understated_norm(cluster, update_path, max_norm=64)
-    cluster.kill_nodes("aggregator-1")
+    cluster = start_cluster(update_path, [1, 2], slices=2, aggregators=2, coordinators=1)
+    round_number = offer_understated_norm(cluster, update_path, max_norm)
+    cluster.signal_node("aggregator-1", signal.SIGSTOP)
     submit = cluster.start_submit(1, update_path, round_number)
     directory = cluster.get_data_directory("aggregator-0")
     wait_until(lambda: list(directory.glob(f"sums/round-{round_number}-*")), "sealed sum")
     cluster.kill_nodes("aggregator-0")
     cluster.start_nodes("aggregator-0")
-    cluster.run_command("settings", "set", max_norm=max_norm).expect_success()
-    cluster.start_nodes("aggregator-1")
-    assert submit.wait_for_exit().last_line.get("error") == ("dropped_bad_data" if max_norm == 2 else None)
+    assert cluster.show_round(round_number)["refused"] == []
+    cluster.signal_node("aggregator-1", signal.SIGCONT)
+    cluster.run_command("round", "decline", round_number, site=2).expect_success()
+    assert submit.wait_for_exit().last_line.get("error") == ("dropped_bad_data" if max_norm == 63 else None)
+
+
+def test_norm_limit_is_fixed_when_a_round_opens(cluster, workload):
+    round_number = cluster.open_round()
+    cluster.run_command("settings", "set", max_norm=1e-3).expect_success()
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+    round_number = cluster.open_round()
+    cluster.run_command("settings", "set", max_norm="none").expect_success()
+    assert get_refusal(workload, cluster, 1, round_number) == "value_limit"
 
 
 @pytest.mark.parametrize("is_open", [False, True], ids=["closed", "open"])
@@ -283,3 +299,19 @@ def test_norm_limit_after_the_last_offer_needs_no_disk_space(start_cluster, tmp_
     submits = workload.start_submits(cluster, round_number, [1, 2])
     set_limit_on_full_disks(cluster, round_number, 1)
     workload.check_commit(cluster, round_number, submits)
+
+
+def test_norm_limit_in_an_open_round_needs_no_disk_space(start_cluster, tmp_path):
+    cluster, workload = start_small_cluster(start_cluster, tmp_path)
+    round_number = cluster.open_round(cutoff="5m", deadline="5m")
+    workload.start_submits(cluster, round_number, [1, 2])
+    set_limit_on_full_disks(cluster, round_number, 3)
+    cluster.run_command("round", "decline", round_number, site=3).expect_success()
+    status = wait_until(
+        cluster.get_status,
+        "commit or failing disk",
+        lambda status: (
+            not status["live_round"] or any(node["state"] == "disk_failing" for node in status["nodes"])
+        ),
+    )
+    assert status["latest_committed_round"] == round_number

@@ -78,6 +78,7 @@ def test_wrong_references_cost_only_bytes(start_cluster, tmp_path):
     for site, reference in references.items():
         np.save(tmp_path / f"reference-{site}.npy", reference)
     # Site 5 sends deltas.
+    federation.cluster.run_command("settings", "set", max_norm_ratio="none").expect_success()
     federation.updates[5] = np.random.default_rng(2).standard_normal(ELEMENT_COUNT, np.float32) / 1000
     round_number = federation.cluster.open_round()
     submits = {

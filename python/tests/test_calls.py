@@ -111,15 +111,18 @@ def test_update_kinds_outliers_and_limits():
     values = {site: np.full(4, value, np.float32) for site, value in enumerate([1, 1, 1, 1, 1e6], 1)}
     with shardfold.LocalCluster(values[1], values, aggregators=2, coordinators=1) as cluster:
         operator, client = cluster.connect_operator(), cluster.connect_site(5)
+        shardfold.run_command("settings", "set", max_norm_ratio="none", profile=cluster.operator_profile)
+        for set_limit in (operator.set_max_norm, operator.set_max_magnitude):
+            set_limit(np.float32(10))
+            round = operator.open_round(updates="deltas")["round"]
+            with pytest.raises(shardfold.ValueLimitError):
+                client.submit(values[5], round, updates="deltas")
+            set_limit(None)
+            operator.abort_round(round)
         round = operator.open_round(updates="deltas")["round"]
         with pytest.raises(shardfold.RefusedError) as refusal:
             client.submit(values[5], round, updates="weights")
         assert refusal.value.code == "update_kind_mismatch"
-        for set_limit in (operator.set_max_norm, operator.set_max_magnitude):
-            set_limit(np.float32(10))
-            with pytest.raises(shardfold.ValueLimitError):
-                client.submit(values[5], round, updates="deltas")
-            set_limit(None)
         with ThreadPoolExecutor(len(values)) as executor:
             list(
                 executor.map(

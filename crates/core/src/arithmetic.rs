@@ -77,6 +77,8 @@ pub fn add_updates(
 }
 
 /// Checks what `add_updates` checks, without a sum. Returns the statistics of the averaged lanes.
+///
+/// A publish may have any value. Its statistics leave out each run that an update could not have.
 pub fn validate_update(
     geometry: &Geometry,
     lanes: Range<u64>,
@@ -84,13 +86,14 @@ pub fn validate_update(
     weight: u64,
 ) -> Result<PartialStatistics, InvalidLane> {
     let (weighting, mut statistics) = (Weighting::new(weight, None), PartialStatistics::default());
-    for run in geometry.iterate_runs(lanes.clone()).filter(|run| !is_copied(geometry, run)) {
+    for run in geometry.iterate_runs(lanes.clone()).filter(|run| run.lane_type != LaneType::Byte) {
         let input = get_run_input(&run, input);
         let run_statistics = measure_run(run.lane_type, input);
-        if weighting.compute_margin(weighting.weight * run_statistics.max_magnitude) < 0 {
+        if weighting.compute_margin(weighting.weight * run_statistics.max_magnitude) >= 0 {
+            statistics = statistics.merge_statistics(run_statistics);
+        } else if !is_copied(geometry, &run) {
             return Err(find_invalid_lane(&run, lanes.start, input, weighting).expect("the run has an invalid lane"));
         }
-        statistics = statistics.merge_statistics(run_statistics);
     }
     Ok(statistics)
 }

@@ -8,6 +8,9 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::ids::SiteId;
 use crate::step::Constant;
 
+/// The ratio to the median beyond which a statistic makes its site an outlier.
+pub(crate) const OUTLIER_RATIO: f32 = 10.0;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Statistic {

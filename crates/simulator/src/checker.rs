@@ -50,8 +50,6 @@ pub(crate) struct History {
     losses: BTreeMap<SumKey, BTreeMap<usize, u64>>,
     /// When the process of each incarnation started.
     pub start_times: BTreeMap<Incarnation, u64>,
-    /// The sites that have offered under `max_norm`, which has been set ever since.
-    pub norm_limited_sites: BTreeSet<(RoundId, SiteId)>,
     pub overloaded_until: u64,
     /// The end of the last election, or of the last pause of a leader.
     pub outage_end: u64,
@@ -206,6 +204,7 @@ impl Simulation {
         if let Some(previous) = previous {
             self.check_admitted_offer(&previous, &command);
             self.check_norms(&previous);
+            self.check_outliers(&previous);
             self.check_transition(&previous, now_ms);
         }
         if self.config.has_extended_faults && self.get_state().get_head_position() != head_position {

@@ -46,6 +46,8 @@ pub struct Config {
     pub has_update_rules: bool,
     /// The operator limits norms during the faults, and some sites understate theirs.
     pub has_norm_limit: bool,
+    /// The operator sets `max_norm_ratio` during the faults, and some updates are far from the median.
+    pub has_outliers: bool,
     /// Adds slow links, hung disks, overloads, clock steps, and replaced, cloned and restored nodes.
     pub has_extended_faults: bool,
     /// Adds optimizer rounds, rollbacks, model changes and revocations.
@@ -99,6 +101,7 @@ impl Default for Config {
             may_lose_all_copies: false,
             has_update_rules: false,
             has_norm_limit: false,
+            has_outliers: false,
             has_extended_faults: false,
             has_training: false,
             history_round_count: 0,
@@ -158,6 +161,7 @@ impl Config {
             settings: ClusterSettings {
                 site_timeout_ms: choose_value(random, &[2000, 5000, 12_000]),
                 keep_rounds: choose_value(random, &[Some(1), Some(2), Some(3), None]),
+                max_norm_ratio: None,
                 ..Default::default()
             },
             round_options: RoundOptions {
@@ -176,6 +180,7 @@ impl Config {
             may_lose_all_copies: random.random_bool(0.15),
             has_update_rules: seed / 10_000 % 2 == 1,
             has_norm_limit: seed / 20_000 % 2 == 1,
+            has_outliers: seed / 80_000 % 2 == 1,
             has_training: seed / 2000 % 2 == 1,
             ..defaults
         };

@@ -19,6 +19,7 @@ mod membership;
 mod norm_limit;
 mod operator;
 pub mod oracle;
+mod outliers;
 pub mod predict;
 mod recovery;
 pub mod restores;
@@ -56,6 +57,7 @@ pub struct Statistics {
     pub late_offer_count: u64,
     pub stale_offer_count: u64,
     pub norm_drop_count: u64,
+    pub outlier_drop_count: u64,
     pub drop_count: u64,
     pub slice_move_count: u64,
     pub rebased_row_count: u64,
@@ -95,6 +97,7 @@ impl std::iter::Sum for Statistics {
             late_offer_count: total.late_offer_count + run.late_offer_count,
             stale_offer_count: total.stale_offer_count + run.stale_offer_count,
             norm_drop_count: total.norm_drop_count + run.norm_drop_count,
+            outlier_drop_count: total.outlier_drop_count + run.outlier_drop_count,
             drop_count: total.drop_count + run.drop_count,
             slice_move_count: total.slice_move_count + run.slice_move_count,
             rebased_row_count: total.rebased_row_count + run.rebased_row_count,
@@ -203,6 +206,7 @@ impl Simulation {
         self.schedule_random_fault();
         self.toggle_update_limit();
         self.toggle_norm_limit();
+        self.toggle_norm_ratio();
         self.run_for(self.config.fault_duration);
         self.is_faulty = false;
         self.run_for(faults::MAX_FAULT_DURATION);
@@ -213,6 +217,7 @@ impl Simulation {
         self.config.round_options.deadline_ms = Config::default().round_options.deadline_ms;
         self.config.round_options.max_overtime_ms = None;
         self.remove_update_limit();
+        self.remove_norm_ratio();
         let round = self.run_round(self.compute_progress_timeout());
         self.check_all_sites_accepted(round);
         self.run_until("every kept slice has two copies and no garbage is left", 120 * SECOND, Self::is_converged);

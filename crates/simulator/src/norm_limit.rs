@@ -31,7 +31,8 @@ impl Simulation {
     /// Also returns whether the offer understates the norm.
     pub(crate) fn draw_update(&mut self, geometry: &Geometry, has_nan: bool) -> (Update, bool) {
         if !(self.config.has_norm_limit && geometry.kind == RoundKind::Average && self.draw_fault(0.1)) {
-            return (Update::generate(geometry, &mut self.random, has_nan), false);
+            let scale = self.draw_update_scale(geometry.kind);
+            return (Update::generate_scaled(geometry, &mut self.random, has_nan, scale), false);
         }
         let mut update = Update::generate_scaled(geometry, &mut self.random, has_nan, UNDERSTATED_SCALE);
         let excessive = update.offer.statistics.as_mut().filter(|statistics| statistics.norm.0 > NORM_LIMIT);
@@ -39,25 +40,19 @@ impl Simulation {
         (update, is_understated)
     }
 
-    /// Checks the entry that has followed `previous`: no site is accepted above a limit that has held since its offer.
+    /// Checks the entry that has followed `previous`: no site is accepted above the limit of the round's opening.
     pub(crate) fn check_norms(&mut self, previous: &Round) {
         let (state, id) = (&self.control.state, previous.shape.round);
-        if state.get_settings().max_norm.is_none() || previous.shape.kind != RoundKind::Average {
-            return self.history.norm_limited_sites.clear();
-        }
         let round = state.get_round(id).expect("the round was live before the entry");
+        if state.get_round_limits(previous).max_norm.is_none() || previous.shape.kind != RoundKind::Average {
+            return;
+        }
         let geometry = build_round_geometry(&self.vector, round);
         for (&site, member) in &round.members {
-            let Some(previous_member) = previous.members.get(&site) else {
-                self.history.norm_limited_sites.insert((id, site));
-                continue;
-            };
+            let Some(previous_member) = previous.members.get(&site) else { continue };
             if member.is_dropped && !previous_member.is_dropped {
                 self.statistics.norm_drop_count += u64::from(round.refusals[&site].message.contains("have a norm of"));
-            } else if round.is_accepted(site)
-                && !previous.is_accepted(site)
-                && self.history.norm_limited_sites.contains(&(id, site))
-            {
+            } else if round.is_accepted(site) && !previous.is_accepted(site) {
                 let norm = self.history.get_update(id, site).compute_norm(&geometry);
                 assert!(norm <= MAX_ACCEPTED_NORM, "site {site} was accepted in round {id} with the norm {norm}");
             }

@@ -61,6 +61,13 @@ fn accept_no_understated_norm_under_random_faults() {
 }
 
 #[test]
+fn drop_exactly_the_outliers_under_random_faults() {
+    let run_or_panic = |seed| run_seed(seed).unwrap_or_else(|violation| panic!("{violation}"));
+    let total: Statistics = (82_400..82_600).into_par_iter().map(run_or_panic).sum();
+    assert!(total.outlier_drop_count >= 20 && total.recovery_count > 0, "the seeds miss a path: {total:?}");
+}
+
+#[test]
 fn keep_promises_with_optimizers_model_changes_and_revocations() {
     let total: Statistics = TRAINING_SEEDS.into_par_iter().map(|seed| run_seed(seed).unwrap()).sum();
     let path_counts = [total.step_count, total.model_change_count, total.revocation_count, total.recovery_count];

@@ -206,6 +206,7 @@ impl ClusterState {
             format!("a round needs 2 aggregators for its two copies, but the cluster has {aggregator_count}")
         })?;
         self.assign_model(&mut round)?;
+        self.record_opening_rules(&mut round);
         if self.has_feature_version(FeatureVersion::V4) {
             self.previous_max_staleness = self.get_last_max_staleness();
             self.step_base =
@@ -237,6 +238,7 @@ impl ClusterState {
         if round.is_live() && !round.members.is_empty() {
             round.first_offer_at_ms.get_or_insert(now_ms);
         }
+        round.drop_outliers(self.version);
         round.apply_automatic_transitions(now_ms);
         if was_live && !round.is_live() {
             round.ended_at_ms = Some(now_ms);
@@ -278,8 +280,8 @@ impl ClusterState {
             format!("weight is {}, but must be from 1 to {MAX_WEIGHT}", offer.weight)
         })?;
         offer.statistics.as_ref().map_or(Ok(()), UpdateStatistics::check_values)?;
-        let limits = match self.get_round(id)?.shape.kind {
-            RoundKind::Average => self.get_offer_limits(site)?,
+        let limits = match self.get_round(id)? {
+            round if round.shape.kind == RoundKind::Average => self.get_offer_limits(round, site, base)?,
             _ => OfferLimits::default(),
         };
         let (now_ms, ready_at_ms) = (self.applied_at_ms, self.applied_at_ms.saturating_sub(waited_ms));

@@ -22,6 +22,7 @@ pub(crate) mod merge_tests;
 mod model_repair;
 mod models;
 mod nodes;
+mod norm_ratio;
 mod position_reports;
 mod recovery;
 mod request_results;
@@ -263,10 +264,10 @@ impl ClusterState {
             Command::ChangeAccess { caller, change } => return self.change_access(&caller, change),
             Command::RecordCertificate(record) => _ = self.certificates.insert(record.identity.to_string(), record),
             Command::Genesis(genesis) => self.apply_genesis(genesis),
-            Command::ChangeSettings(_) | Command::SetSettings { .. } | Command::SetContentProof { .. } => {
-                self.change_settings(command.list_setting_values())?
-            }
-            Command::SetUpdateLimit { statistic, limit } => self.set_update_limit(statistic, limit)?,
+            Command::ChangeSettings(_)
+            | Command::SetSettings { .. }
+            | Command::SetUpdateLimit { .. }
+            | Command::SetContentProof { .. } => self.change_settings(command.list_setting_values())?,
             Command::ChangeArchive { destination, change } => self.change_archive(destination, change)?,
             Command::SetSchedule(schedule) => self.set_schedule(schedule)?,
             Command::AddSites(sites) => self.add_sites(sites)?,

@@ -139,14 +139,26 @@ impl Round {
 
     /// Returns the members that are neither accepted nor dropped, in ID order.
     pub fn iterate_uploading_sites(&self) -> impl Iterator<Item = SiteId> {
+        self.iterate_uploading_members().map(|(site, _)| site)
+    }
+
+    pub(super) fn iterate_uploading_members(&self) -> impl Iterator<Item = (SiteId, &Member)> {
         let start = self.get_accepted_limit().map_or(Bound::Unbounded, Bound::Excluded);
-        self.members.range((start, Bound::Unbounded)).filter(|(_, member)| !member.is_dropped).map(|(&site, _)| site)
+        let members = self.members.range((start, Bound::Unbounded));
+        members.filter(|(_, member)| !member.is_dropped).map(|(&site, member)| (site, member))
     }
 
     /// Returns the invited sites that can still offer, in ID order.
     pub fn iterate_undecided_sites(&self) -> impl Iterator<Item = SiteId> {
         let candidates = if self.state == RoundState::Open { &self.invited[..] } else { &[] };
         candidates.iter().copied().filter(|site| !self.members.contains_key(site) && !self.is_withdrawn(*site))
+    }
+
+    pub(super) fn count_undecided_sites(&self) -> u32 {
+        match self.state {
+            RoundState::Open => (self.invited.len() - self.members.len()) as u32 - self.withdrawn_count,
+            _ => 0,
+        }
     }
 
     pub fn get_group_index(&self, site: SiteId) -> u32 {
@@ -213,16 +225,18 @@ impl Round {
     }
 
     /// A site that was refused for its base, kind, weight, values or release can correct that and offer again.
+    /// One that was dropped for them cannot.
     fn get_final_refusal(&self, site: SiteId) -> Option<&Error> {
         self.refusals.get(&site).filter(|error| {
-            !matches!(
-                error.code,
-                ErrorCode::StaleBase
-                    | ErrorCode::UpdateKindMismatch
-                    | ErrorCode::WeightLimit
-                    | ErrorCode::ValueLimit
-                    | ErrorCode::UpgradeRequired
-            )
+            self.members.contains_key(&site)
+                || !matches!(
+                    error.code,
+                    ErrorCode::StaleBase
+                        | ErrorCode::UpdateKindMismatch
+                        | ErrorCode::WeightLimit
+                        | ErrorCode::ValueLimit
+                        | ErrorCode::UpgradeRequired
+                )
         })
     }
 
@@ -265,7 +279,8 @@ impl Round {
         if self.state != RoundState::Open {
             return Err(self.build_late_error(site));
         }
-        self.check_declaration(offer.updates, base)?;
+        self.check_declaration(offer.updates, base, limits.newer_base)?;
+        self.check_base_norm(&offer)?;
         limits.check_offer(site, offer)
     }
 
@@ -352,8 +367,8 @@ impl Round {
         if !pass.group.is_checkpoint || pass.group_index < self.accepted_group_count {
             return build_error("it is not an unaccepted checkpoint");
         }
-        if pass.group_index >= self.count_decided_groups() {
-            return build_error("a site in its prefix can still offer");
+        if pass.group_index >= self.count_acceptable_groups() {
+            return build_error("a site in its prefix can still offer, or become an outlier");
         }
         self.accepted_group_count = pass.group_index + 1;
         self.accepted_count = chain[..=index].iter().map(|pass| pass.sites.len() as u32).sum();
@@ -369,12 +384,10 @@ impl Round {
 
     /// Closes the round once every invited site is decided, and aborts it once `min_sites` is out of reach.
     pub(super) fn apply_automatic_transitions(&mut self, now_ms: UnixMillis) {
-        let member_count = self.members.len() as u32;
-        let undecided_count = match self.state {
-            RoundState::Open => self.invited.len() as u32 - member_count - self.withdrawn_count,
-            RoundState::Closed => 0,
-            RoundState::Committed | RoundState::Aborted => return,
-        };
+        if !self.is_live() {
+            return;
+        }
+        let (member_count, undecided_count) = (self.members.len() as u32, self.count_undecided_sites());
         if undecided_count == 0 {
             self.close(now_ms);
         }

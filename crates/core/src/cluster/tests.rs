@@ -121,7 +121,7 @@ impl Fixture {
     }
 
     /// Names the first and the last aggregator as the holders of every slice.
-    fn build_acceptance(&self, pass_index: usize) -> Acceptance {
+    pub fn build_acceptance(&self, pass_index: usize) -> Acceptance {
         let slices = vec![SliceCopies { digest: Digest::default(), holders: [0, 1] }; self.state.shards.len()];
         Acceptance {
             name: self.build_chain()[pass_index].name,

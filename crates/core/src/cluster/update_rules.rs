@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, FeatureVersion, Round, check_argument};
+use super::{ClusterState, FeatureVersion, Round};
 use crate::chain::Offer;
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
+use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId};
 use crate::protocol::control::RoundOptions;
 use crate::statistics::Statistic;
@@ -28,6 +29,32 @@ pub struct UpdateRules {
     pub stale_bases: Vec<RoundId>,
     /// The base of each member that declared one of `stale_bases` or, from feature version 5 on, any in a round without a base.
     pub(super) stale_members: BTreeMap<SiteId, RoundId>,
+    /// `None` in a publish, and in a round that opened below feature version 7.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) limits: Option<RoundLimits>,
+    /// The median norm in the commit that this round continues, if that took the same kind of update.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) previous_norm: Option<Constant>,
+    /// The round has weights, and it or an ancestor has a base or is a publish. Others may average any vectors.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) has_model_weights: bool,
+}
+
+impl UpdateRules {
+    /// Returns about the norm of the weights that the sites train from, if offers are compared with it.
+    pub(super) fn get_base_norm(&self) -> Option<f32> {
+        self.limits?.max_norm_ratio?;
+        Some(self.previous_norm.filter(|_| self.has_model_weights)?.0)
+    }
+}
+
+/// The settings that a round keeps from its opening. A later check of the values would have to compute sums again, in
+/// disk space that the round has not reserved.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RoundLimits {
+    pub max_norm: Option<Constant>,
+    pub max_norm_ratio: Option<Constant>,
+    pub is_content_proof_required: bool,
 }
 
 /// The limits on one site's offer at the time that it is logged.
@@ -39,6 +66,8 @@ pub struct OfferLimits {
     /// `max_norm`, because no value exceeds the norm. Aggregators check only the magnitude.
     implied_max_magnitude: Option<Constant>,
     is_content_proof_required: bool,
+    /// The latest result, if the round has no base and the offer declares an outdated one.
+    pub(super) newer_base: Option<RoundId>,
 }
 
 impl OfferLimits {
@@ -120,8 +149,13 @@ impl Round {
         Err(Error::new(ErrorCode::Conflict, message))
     }
 
-    /// Checks the `kind` and the `base` that a site declares.
-    pub(super) fn check_declaration(&self, kind: Option<UpdateKind>, base: Option<RoundId>) -> Result<()> {
+    /// Checks the `kind` and the `base` that a site declares. `newer_base` is that of `OfferLimits`.
+    pub(super) fn check_declaration(
+        &self,
+        kind: Option<UpdateKind>,
+        base: Option<RoundId>,
+        newer_base: Option<RoundId>,
+    ) -> Result<()> {
         let (round, expected_kind) = (self.shape.round, self.get_update_kind());
         if let Some(kind) = kind.filter(|&kind| kind != expected_kind) {
             let message = format!("round {round} takes {expected_kind}, but the update declares {kind}");
@@ -133,6 +167,13 @@ impl Round {
                  {expected_kind} if it holds {expected_kind}"
             );
             return Err(Error::new(ErrorCode::UpdateKindMismatch, message));
+        }
+        if let Some((base, latest)) = base.zip(newer_base) {
+            let message = format!(
+                "the update declares base {base}, but round {round} continues the latest result, round {latest}; fetch \
+                 that and train from it, or ask the operator for a round with --base {base}"
+            );
+            return Err(Error::new(ErrorCode::StaleBase, message));
         }
         let valid_bases = self.base.iter().chain(&self.update_rules.stale_bases);
         if self.base.is_none() || valid_bases.clone().any(|&valid_base| Some(valid_base) == base) {
@@ -146,27 +187,59 @@ impl Round {
 }
 
 impl ClusterState {
-    pub(super) fn set_update_limit(&mut self, statistic: Statistic, limit: Option<Constant>) -> Result<()> {
-        if let Some(Constant(limit)) = limit {
-            check_argument(limit > 0.0 && limit.is_finite(), || {
-                format!("the limit of the {statistic} is {limit:?} as a float32, but must be finite and above 0")
-            })?;
-        }
-        match statistic {
-            Statistic::Norm => self.settings.max_norm = limit,
-            Statistic::MaxMagnitude => self.settings.max_magnitude = limit,
-        }
-        Ok(())
+    /// A round that opened below feature version 7 follows the current settings, and has no `max_norm_ratio`.
+    pub fn get_round_limits(&self, round: &Round) -> RoundLimits {
+        round.update_rules.limits.unwrap_or(RoundLimits {
+            max_norm: self.settings.max_norm,
+            max_norm_ratio: None,
+            // A recovery can bring the setting into a log of an earlier feature version.
+            is_content_proof_required: self.settings.is_content_proof_required
+                && self.has_feature_version(FeatureVersion::V6),
+        })
     }
 
-    pub(super) fn get_offer_limits(&self, site: SiteId) -> Result<OfferLimits> {
-        let (max_norm, max_magnitude) = (self.settings.max_norm, self.settings.max_magnitude);
-        let implied_max_magnitude = max_norm.filter(|_| self.has_feature_version(FeatureVersion::V4));
-        // A recovery can bring the setting into a log of an earlier feature version.
-        let is_content_proof_required =
-            self.settings.is_content_proof_required && self.has_feature_version(FeatureVersion::V6);
-        let max_weight = self.get_site(site)?.max_weight;
-        Ok(OfferLimits { max_weight, max_norm, max_magnitude, implied_max_magnitude, is_content_proof_required })
+    pub(super) fn get_offer_limits(&self, round: &Round, site: SiteId, base: Option<RoundId>) -> Result<OfferLimits> {
+        let RoundLimits { max_norm, is_content_proof_required, .. } = self.get_round_limits(round);
+        let is_base_checked = round.base.is_none() && self.has_feature_version(FeatureVersion::V7);
+        Ok(OfferLimits {
+            max_weight: self.get_site(site)?.max_weight,
+            max_norm,
+            max_magnitude: self.settings.max_magnitude,
+            implied_max_magnitude: max_norm.filter(|_| self.has_feature_version(FeatureVersion::V4)),
+            is_content_proof_required,
+            newer_base: base.filter(|_| is_base_checked).and_then(|base| self.find_newer_base(base)),
+        })
+    }
+
+    /// Returns the round that a site's `fetch` selects.
+    fn find_latest_result(&self) -> Option<RoundId> {
+        self.find_latest_readable_round(&Identity::Site { site: SiteId::default(), generation: 0 })
+    }
+
+    /// Returns the latest result, if it follows `base` and is no rollback to it.
+    fn find_newer_base(&self, base: RoundId) -> Option<RoundId> {
+        let latest = self.find_latest_result().filter(|&latest| latest > base)?;
+        let find_target = |id: &RoundId| self.rounds.get(id).filter(|round| round.is_rollback())?.base;
+        std::iter::successors(Some(latest), find_target).all(|id| id != base).then_some(latest)
+    }
+
+    /// Stores in `round`, which is about to open, the current limits and the norm of the commit that it continues.
+    pub(super) fn record_opening_rules(&self, round: &mut Round) {
+        if !self.has_feature_version(FeatureVersion::V7) || round.shape.kind.is_publish() && !round.is_rollback() {
+            return;
+        }
+        let kind = round.get_update_kind();
+        let previous = (round.base.or_else(|| self.find_latest_result()))
+            .filter(|&id| self.has_current_model(id))
+            .and_then(|id| self.rounds.get(&id))
+            .filter(|previous| previous.get_update_kind() == kind);
+        let has_model_ancestor =
+            previous.is_some_and(|round| round.shape.kind.is_publish() || round.update_rules.has_model_weights);
+        let limits = RoundLimits { max_norm_ratio: self.settings.max_norm_ratio, ..self.get_round_limits(round) };
+        let rules = &mut round.update_rules;
+        rules.limits = Some(limits);
+        rules.previous_norm = previous.and_then(|round| round.compute_median_norm());
+        rules.has_model_weights = kind == UpdateKind::Weights && (round.base.is_some() || has_model_ancestor);
     }
 
     /// Returns `UpdateRules::stale_bases` for a round with `base`. The list ends where `load_round` finds no ancestor.
@@ -193,7 +266,7 @@ impl ClusterState {
         let stale_bases = self.list_stale_bases(options.base, max_staleness, |id| self.load_round(id).ok());
         let kind = options.get_update_kind();
         let is_kind_required = self.has_feature_version(FeatureVersion::V4) && options.is_kind_required;
-        UpdateRules { kind, is_kind_required, max_staleness, stale_bases, stale_members: BTreeMap::new() }
+        UpdateRules { kind, is_kind_required, max_staleness, stale_bases, ..UpdateRules::default() }
     }
 
     /// Returns the commit that `round` continues. A rollback continues its target, and a publish none, so that no delta

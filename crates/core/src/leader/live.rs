@@ -40,6 +40,7 @@ pub(super) struct LiveState {
     /// As in `RoundAssignment`.
     pub undecided_groups: Vec<(u32, u32)>,
     decided_group_count: u32,
+    acceptable_group_count: u32,
     /// The counts of member changes, decided sites and accepted groups that the plan reflects.
     plan_inputs: Option<(usize, u32, bool, u32)>,
     synced_version: Version,
@@ -51,8 +52,6 @@ pub(super) struct LiveState {
     pub step_inputs: Option<Acceptance>,
     /// As in `RoundAssignment`.
     pub is_norm_checked: bool,
-    /// No setting required the check at some time after the last offer. A later one applies to no offer of this round.
-    pub is_norm_check_waived: bool,
     /// From the last `NormCheck`. No checkpoint with this site is accepted, or supersedes an earlier one.
     pub unchecked_site: Option<SiteId>,
 }
@@ -77,6 +76,7 @@ impl LiveState {
             invalidation_count: 0,
             undecided_groups: Vec::new(),
             decided_group_count: 0,
+            acceptable_group_count: 0,
             plan_inputs: None,
             synced_version: if is_inherited { state.version } else { Version::default() },
             accepted_limit: round.get_accepted_limit(),
@@ -86,7 +86,6 @@ impl LiveState {
             input_missing_since: None,
             step_inputs: load_step_inputs(state, round),
             is_norm_checked: false,
-            is_norm_check_waived: false,
             unchecked_site: None,
         }
     }
@@ -136,6 +135,7 @@ impl LiveState {
             self.checkpoints.retain(|pass| pass.group.is_checkpoint && pass.group_index >= round.accepted_group_count);
             self.uploading_sites = round.iterate_uploading_sites().collect();
             self.decided_group_count = round.count_decided_groups();
+            self.acceptable_group_count = round.count_acceptable_groups();
             let groups: Vec<u32> = round.iterate_undecided_sites().map(|site| round.get_group_index(site)).collect();
             self.undecided_groups = groups.chunk_by(u32::eq).map(|run| (run[0], run.len() as u32)).collect();
         }
@@ -174,7 +174,7 @@ impl LiveState {
         let mut start = 0;
         self.checkpoints.iter().rposition(|pass| {
             let mut slices = (start..self.geometry.slice_count).chain(0..start).inspect(|&slice| start = slice);
-            pass.group_index < self.decided_group_count
+            pass.group_index < self.acceptable_group_count
                 && self.unchecked_site.is_none_or(|site| pass.group.last_site < site)
                 && slices.all(|slice| is_complete(pass, SumKey { name: pass.name, slice: SliceIndex(slice) }))
         })

@@ -320,8 +320,7 @@ impl Leader {
         }
         if let (Some(live), Some(round)) = (&mut self.live, live_round) {
             live.sync_round(round, &self.clock, &mut self.changed_topics);
-            let is_norm_checked = norms::is_check_needed(state, round) && !live.is_norm_check_waived;
-            live.is_norm_check_waived = !is_norm_checked && round.state != RoundState::Open;
+            let is_norm_checked = norms::is_check_needed(state, round);
             if std::mem::replace(&mut live.is_norm_checked, is_norm_checked) != is_norm_checked {
                 self.aggregators.mark_all_assignments_changed();
             }

@@ -22,7 +22,8 @@ pub(super) struct NormCheck {
 /// A required content proof needs the check too, because it makes aggregators add only whole blocks: no hash covers masked
 /// lanes. Aggregators below feature version 5 measure nothing.
 pub(super) fn is_check_needed(state: &ClusterState, round: &Round) -> bool {
-    (state.settings.max_norm.is_some() || state.settings.is_content_proof_required)
+    let limits = state.get_round_limits(round);
+    (limits.max_norm.is_some() || limits.is_content_proof_required)
         && round.shape.kind == RoundKind::Average
         && state.has_feature_version(FeatureVersion::V5)
 }
@@ -42,11 +43,12 @@ pub(super) fn check_norms(state: &ClusterState, round: &Round, aggregators: &Agg
             *total = (total.0 + square_sum, total.1 + progress.slices.len());
         }
     }
-    let (limit, mut check) = (state.settings.max_norm.map_or(f32::INFINITY, |limit| limit.0), NormCheck::default());
+    let limit = state.get_round_limits(round).max_norm.map_or(f32::INFINITY, |limit| limit.0);
+    let mut check = NormCheck::default();
     for site in round.iterate_uploading_sites() {
         let (square_sum, slice_count) = totals.get(&site).copied().unwrap_or_default();
         let offered = round.members[&site].offer.statistics.map_or(f32::INFINITY, |statistics| statistics.norm.0);
-        // An offer that preceded the limit may exceed it.
+        // Below feature version 7, an offer that preceded the limit may exceed it.
         let max_norm = f64::from(offered.max(limit).max(f32::MIN_POSITIVE)) * (1.0 + NORM_TOLERANCE);
         let is_understated = square_sum.sqrt() > max_norm;
         if is_understated {

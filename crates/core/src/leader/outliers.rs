@@ -4,11 +4,8 @@ use super::explain::format_list;
 use crate::cluster::{ClusterState, Round};
 use crate::ids::SiteId;
 use crate::protocol::view::{RoundOutliers, RoundState};
-use crate::statistics::{Outlier, Statistic};
+use crate::statistics::{OUTLIER_RATIO, Outlier, Statistic};
 use crate::step::{Constant, UpdateKind};
-
-/// The ratio to the median beyond which a statistic makes its site an outlier.
-const OUTLIER_RATIO: f32 = 10.0;
 
 /// Returns one entry for each such member that is not dropped, in ID order.
 pub(super) fn find_outliers(round: &Round) -> Vec<Outlier> {
@@ -48,7 +45,7 @@ pub(super) fn find_recent_outliers(state: &ClusterState) -> Option<RoundOutliers
 pub(super) fn describe_outliers(RoundOutliers { round, sites }: &RoundOutliers) -> Option<String> {
     Some(format!(
         "round {round} has outliers: {}; if such an update is wrong, use `round abort` or `model rollback`, and refuse \
-         the next with `settings set --max-norm` or `--max-magnitude`",
+         the next with `settings set --max-norm-ratio`, `--max-norm` or `--max-magnitude`",
         format_list(sites)?
     ))
 }

@@ -16,7 +16,7 @@ use crate::output::{CommandResult, format_millis};
 pub enum SettingsCommand {
     /// Show the settings
     Show,
-    /// Change the given settings, with effect on a live round too (operator)
+    /// Change the given settings; those of norms and content proofs apply from the next round (operator)
     #[group(required = true, multiple = true)]
     Set {
         /// Drop a site that holds up a round in silence for this long

@@ -1,0 +1,175 @@
+//! Compares each offered norm with the median of its round and with the norm of the base.
+//!
+//! An acceptance cannot be undone, and uploads start before all sites have offered. So a member is dropped once it is
+//! an outlier for every median that the undecided sites can still cause, and can be accepted once it is one for none.
+//! Offers that agree need not wait for that: see `is_median_representative`.
+
+use std::cmp::Ordering;
+
+use super::Round;
+use crate::chain::Offer;
+use crate::error::{Error, ErrorCode, Result};
+use crate::ids::{SiteId, Version};
+use crate::statistics::OUTLIER_RATIO;
+use crate::step::{Constant, UpdateKind};
+
+/// The median of this many offers stands for that of the round, unless over one in `MIN_OFFERS_PER_OUTLIER` is an outlier.
+/// A default checkpoint has more sites, so it does not wait for an offer of a later one.
+const MIN_SAMPLE_COUNT: usize = 50;
+const MIN_OFFERS_PER_OUTLIER: usize = 10;
+
+const DELTA_REMEDY: &str =
+    "so it looks like a delta; submit the trained weights, or pass --updates weights if it holds them";
+
+fn get_norm(offer: &Offer) -> Option<f32> {
+    Some(offer.statistics?.norm.0)
+}
+
+fn select_norm(norms: &mut [f32], index: usize) -> Option<f32> {
+    (index < norms.len()).then(|| *norms.select_nth_unstable_by(index, f32::total_cmp).1)
+}
+
+/// A norm of 0 says nothing about the scale of a round.
+fn collect_positive_norms<'a>(offers: impl Iterator<Item = &'a Offer>) -> Vec<f32> {
+    offers.filter_map(get_norm).filter(|&norm| norm > 0.0).collect()
+}
+
+struct NormComparison {
+    max_ratio: f32,
+    /// The round takes weights, and the norm of its base is unknown.
+    is_minimum_checked: bool,
+    /// Of the offers so far.
+    median: f32,
+    /// The lowest and the highest median that must be allowed for.
+    median_bounds: [f32; 2],
+}
+
+impl NormComparison {
+    fn from_round(round: &Round) -> Option<Self> {
+        let rules = &round.update_rules;
+        let max_ratio = rules.limits?.max_norm_ratio.filter(|_| round.is_live())?.0;
+        let mut norms = collect_positive_norms(round.members.values().map(|member| &member.offer));
+        let [lower, upper] = [norms.len().saturating_sub(1) / 2, norms.len() / 2]
+            .map(|index| select_norm(&mut norms, index).unwrap_or(0.0));
+        // An even count has no majority. Without a previous round, a diverged site is likelier than a tiny delta.
+        let median = match rules.previous_norm {
+            Some(Constant(previous)) => previous.clamp(lower, upper),
+            None if upper > lower * max_ratio => lower,
+            None => upper,
+        };
+        let is_minimum_checked = round.get_update_kind() == UpdateKind::Weights && rules.get_base_norm().is_none();
+        let mut comparison = Self { max_ratio, is_minimum_checked, median, median_bounds: [median; 2] };
+        let undecided_count = round.count_undecided_sites() as usize;
+        if undecided_count > 0 && !comparison.is_median_representative(round, norms.len()) {
+            let count = norms.len() + undecided_count;
+            let lowest_index = ((count - 1) / 2).checked_sub(undecided_count);
+            comparison.median_bounds = [
+                lowest_index.and_then(|index| select_norm(&mut norms, index)).unwrap_or(0.0),
+                select_norm(&mut norms, count / 2).unwrap_or(f32::INFINITY),
+            ];
+        }
+        Some(comparison)
+    }
+
+    /// Returns whether the median of the `norm_count` offers so far stands for that of the round. Below
+    /// `MIN_SAMPLE_COUNT`, several offers must agree with each other and with the previous round.
+    fn is_median_representative(&self, round: &Round, norm_count: usize) -> bool {
+        let count_outliers =
+            |median| round.members.values().filter(|member| self.compare_offer(&member.offer, median).is_ne()).count();
+        if norm_count >= MIN_SAMPLE_COUNT {
+            return count_outliers(self.median) * MIN_OFFERS_PER_OUTLIER <= norm_count;
+        }
+        let previous_norm = round.update_rules.previous_norm.map(|norm| norm.0);
+        norm_count >= 2 && previous_norm.into_iter().chain([self.median]).all(|median| count_outliers(median) == 0)
+    }
+
+    /// Returns `Equal` unless `offer` is an outlier for `median`.
+    fn compare_offer(&self, offer: &Offer, median: f32) -> Ordering {
+        match get_norm(offer) {
+            Some(norm) if norm > median * self.max_ratio => Ordering::Greater,
+            Some(norm) if self.is_minimum_checked && is_undeclared_delta(offer, norm, median) => Ordering::Less,
+            _ => Ordering::Equal,
+        }
+    }
+
+    /// Returns `None` while later offers can change the result.
+    fn classify_offer(&self, offer: &Offer) -> Option<Ordering> {
+        let [first, last] = self.median_bounds.map(|median| self.compare_offer(offer, median));
+        (first == last).then_some(first)
+    }
+
+    fn find_refusal(&self, round: &Round, site: SiteId, offer: &Offer) -> Option<Error> {
+        let (Self { max_ratio, median, .. }, norm, id) = (self, get_norm(offer)?, round.shape.round);
+        let (code, cause) = match self.classify_offer(offer)? {
+            Ordering::Equal => return None,
+            Ordering::Greater => (
+                ErrorCode::ValueLimit,
+                format!(
+                    "has the norm {norm:.3e}, over {max_ratio} times the round's median of {median:.3e}; if the \
+                     training diverged, train again from the next result, and otherwise ask the operator to raise \
+                     `settings set --max-norm-ratio`"
+                ),
+            ),
+            Ordering::Less => (
+                ErrorCode::UpdateKindMismatch,
+                format!(
+                    "declares no kind and has the norm {norm:.3e}, under 1/{OUTLIER_RATIO} of the median of \
+                     {median:.3e} in a round of weights, {DELTA_REMEDY}"
+                ),
+            ),
+        };
+        Some(Error::new(code, format!("site {site} was dropped from round {id}: its update {cause}")))
+    }
+}
+
+fn is_undeclared_delta(offer: &Offer, norm: f32, weights_norm: f32) -> bool {
+    offer.updates.is_none() && norm < weights_norm / OUTLIER_RATIO
+}
+
+impl Round {
+    /// Refuses an undeclared delta by the norm of the base, which also works if most sites send one.
+    pub(super) fn check_base_norm(&self, offer: &Offer) -> Result<()> {
+        let (Some(base_norm), Some(norm)) = (self.update_rules.get_base_norm(), get_norm(offer)) else { return Ok(()) };
+        if !is_undeclared_delta(offer, norm, base_norm) {
+            return Ok(());
+        }
+        let message = format!(
+            "round {} takes weights, but the update declares no kind and has the norm {norm:.3e}, under \
+             1/{OUTLIER_RATIO} of the model's {base_norm:.3e}, {DELTA_REMEDY}",
+            self.shape.round
+        );
+        Err(Error::new(ErrorCode::UpdateKindMismatch, message))
+    }
+
+    /// A dropped member still counts toward the median, so the order of the offers does not matter.
+    pub(super) fn drop_outliers(&mut self, version: Version) {
+        let Some(comparison) = NormComparison::from_round(self) else { return };
+        let drops: Vec<_> = (self.iterate_uploading_members())
+            .filter_map(|(site, member)| Some((site, comparison.find_refusal(self, site, &member.offer)?)))
+            .collect();
+        drops.into_iter().for_each(|(site, reason)| self.drop_site(version, site, reason));
+    }
+
+    /// Returns the number of leading groups that are decided, and in which no member can still become an outlier.
+    pub fn count_acceptable_groups(&self) -> u32 {
+        let unconfirmed = NormComparison::from_round(self).and_then(|comparison| {
+            self.iterate_uploading_members()
+                .find(|(_, member)| comparison.classify_offer(&member.offer) != Some(Ordering::Equal))
+        });
+        self.count_decided_groups().min(unconfirmed.map_or(u32::MAX, |(site, _)| self.get_group_index(site)))
+    }
+
+    /// Returns the median norm of a committed round's updates or, for a rollback, that of its target's.
+    pub(super) fn compute_median_norm(&self) -> Option<Constant> {
+        if self.is_rollback() {
+            return self.update_rules.previous_norm;
+        }
+        let accepted = self.members.values().filter(|member| !member.is_dropped);
+        let mut norms = collect_positive_norms(accepted.map(|member| &member.offer));
+        let index = norms.len().checked_sub(1)? / 2;
+        select_norm(&mut norms, index).map(Constant)
+    }
+}
+
+#[cfg(test)]
+mod tests;
