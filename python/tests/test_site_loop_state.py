@@ -4,6 +4,7 @@ import json
 import os
 import select
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from unittest.mock import patch
@@ -163,3 +164,48 @@ def test_loop_continues_after_a_recovery_that_loses_its_round(tmp_path):
             next(iter(loop))
             loop.submit()
     assert [receipt["round"] for receipt in loop.receipts] == [round]
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_delta_that_the_median_refuses_after_its_offer_takes_its_successor_with_it(tmp_path, has_restart):
+    options = {**OPTIONS, "sites": [1, 2, 3]}
+    with shardfold.LocalCluster(build_vector(), [1, 2, 3], aggregators=2, coordinators=1) as cluster:
+        operator = cluster.connect_operator()
+        round = operator.open_round(base=operator.publish(build_vector())["round"], **options)["round"]
+
+        def create_loop():
+            return shardfold.SiteLoop(
+                cluster.connect_site(1), build_vector(), state_directory=tmp_path, last_round=round + 1
+            )
+
+        def submit_delta(site):
+            cluster.connect_site(site).submit(build_vector(1), round, base=1, updates="deltas")
+
+        def finish_round():
+            with ThreadPoolExecutor(2) as executor:
+                list(executor.map(submit_delta, [2, 3]))
+            operator.open_round(base=round, **OPTIONS)
+
+        def train_until_last_round(loop):
+            for _ in loop:
+                loop.model += NEW_DELTA
+                loop.submit()
+            assert [receipt["round"] for receipt in loop.receipts] == [round + 1]
+
+        with suppress(InterruptedError), create_loop() as loop:
+            for delta in (1e12, SAVED_DELTA):
+                next(iter(loop))
+                loop.model += delta
+                loop.submit()
+            wait_until(lambda: operator.get_round(round)["offered"])
+            if has_restart:
+                raise InterruptedError
+            finish_round()
+            train_until_last_round(loop)
+        if has_restart:
+            finish_round()
+            with create_loop() as loop:
+                train_until_last_round(loop)
+        assert [refusal["reason"] for refusal in operator.get_round(round)["refused"]] == ["value_limit"]
+        assert set(operator.fetch_arrays(round + 1)[1]["vector"]) == {1 + NEW_DELTA}
+    assert [path.name for path in tmp_path.glob("*/*")] == ["lock"]
