@@ -21,7 +21,7 @@ from tests.support.workload import Workload
 # The rate limit stands for a large model, and the short --leader-timeout for a long outage.
 SITE_SCRIPT_PREAMBLE = """
 SAMPLE_COUNT=10
-train() { cp "$1" "$2"; }
+train() { cp trained.safetensors "$2"; }
 shardfold() {
     [ "$1" = fetch ] || { "$BINARY" "$@"; return; }
     "$BINARY" "$@" --max-rate 2MB/s --leader-timeout 3s || { code=$?; touch fetch-failed; return $code; }
@@ -44,6 +44,7 @@ def test_documented_site_script_joins_the_round_after_an_outage(create_cluster, 
     script = next(block for block in blocks if "round next" in block)
     model_path = tmp_path / "initial.safetensors"
     save_file({"weight": generate_vector(0, 3_000_000)}, model_path)
+    save_file({"weight": generate_vector(1, 3_000_000)}, tmp_path / "trained.safetensors")
     cluster = create_cluster(model_path, [1])
     base = cluster.run_command("model", "publish", model_path).expect_success()["round"]
     shutil.copy(cluster.get_profile(1), tmp_path / "site.toml")
@@ -95,6 +96,7 @@ def test_download_leaves_a_slow_cache_once_the_aggregators_are_reachable(create_
     assert failures == []
 
 
+@pytest.mark.isolated_cores
 def test_download_leaves_a_slow_cache_after_a_delayed_sample(create_cluster, tmp_path):
     """A lost SYN delays the sample of the aggregators by about 1 s. The cache needs 2 minutes."""
     model_path = Workload(tmp_path, [1], element_count=15_000_000).model_path

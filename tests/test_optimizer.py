@@ -103,7 +103,7 @@ def test_changes_below_half_a_unit_in_the_last_place_accumulate(start_cluster, t
         updates = dict.fromkeys(weights, reference.result)
         updates[1] = {"weight": (reference.result["weight"].view(np.uint16) + 1).view(dtype)}
         reference = reference.apply_step(updates, weights, **options)
-        cluster.run_round(save_models(tmp_path, updates), base=base, **options)
+        cluster.run_round(save_models(tmp_path, updates), allow_unchanged=True, base=base, **options)
     fetched = load_file(cluster.fetch_round(21, ".safetensors"))
     assert_same_tensors(fetched, reference.result)
     # In exact arithmetic, the 20 steps add 22.55 units.
@@ -122,7 +122,9 @@ def test_rounding_of_a_float32_download_is_not_a_gradient(start_cluster, tmp_pat
         paths = save_models(
             tmp_path, {site: {"weight": (bits + (site == 1)).view(dtype)} for site in weights}
         )
-        round_number = cluster.run_round(paths, weights, base=base, optimizer="sgd", momentum=0)
+        round_number = cluster.run_round(
+            paths, weights, allow_unchanged=True, base=base, optimizer="sgd", momentum=0
+        )
         result = load_file(cluster.fetch_round(round_number, ".safetensors"))["weight"]
     assert set(result.astype(dtype).view(np.uint16) - np.ones(1, dtype).view(np.uint16)) == {2}
 

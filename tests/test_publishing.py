@@ -46,22 +46,72 @@ def test_float32_result_is_published_bit_for_bit(start_cluster, paths, slices):
     assert cluster.show_round(published)["kind"] == "publish"
 
 
-def publish_other_metadata(start_cluster, tmp_path, **options):
-    """Returns the command's result, and the metadata of its round."""
-    paths = {alpha: tmp_path / f"alpha-{alpha}.safetensors" for alpha in ("4", "32")}
-    for alpha, path in paths.items():
-        save_file(generate_model(1), path, {"format": "pt", "alpha": alpha})
-    cluster = start_cluster(paths["4"], [1], coordinators=1)
-    result = cluster.run_command("model", "publish", paths["32"], **options).expect_success()
-    with safe_open(cluster.fetch_round(result["round"], ".safetensors"), "np") as file:
-        return result, file.metadata()
+@pytest.mark.parametrize(
+    ("metadata", "difference"),
+    [
+        ({"format": "pt", "alpha": "32"}, '"alpha" (another value)'),
+        ({"format": "pt", "alpha": "4", "step": "9"}, '"step" (only in the file)'),
+        (None, '"alpha" (only in the model)'),
+    ],
+)
+def test_other_metadata_is_refused_until_an_option_decides(start_cluster, tmp_path, metadata, difference):
+    def publish_and_read_metadata(**options):
+        with safe_open(
+            cluster.fetch_round(publish_and_verify(cluster, path, **options), ".safetensors"), "np"
+        ) as file:
+            return file.metadata() or None
+
+    path, original = tmp_path / "adapter.safetensors", {"format": "pt", "alpha": "4"}
+    save_file(generate_model(1), path, original)
+    cluster = start_cluster(path, [1], coordinators=1)
+    save_file(generate_model(2), path, metadata)
+    refusal = cluster.run_command("model", "publish", path)
+    refusal.expect_error(EXIT_USAGE, difference, "--new-layout", "--ignore-metadata")
+    assert cluster.run_command("round", "list").expect_success()["rounds"] == []
+    assert publish_and_read_metadata(ignore_metadata=True) == original
+    assert publish_and_read_metadata(new_layout=True) == metadata
+    assert publish_and_read_metadata() == metadata
 
 
-@pytest.mark.parametrize("new_layout", [False, True])
-def test_metadata_is_published_or_named_in_a_warning(start_cluster, tmp_path, new_layout):
-    result, metadata = publish_other_metadata(start_cluster, tmp_path, new_layout=new_layout or None)
-    assert metadata["alpha"] == ("32" if new_layout else "4")
-    assert ('["alpha"], pass --new-layout' in (result.get("warning") or "")) != new_layout
+def test_ties_and_formats_without_metadata_are_no_difference(start_cluster, tmp_path):
+    path, weight = tmp_path / "model.safetensors", np.ones((4, 4), np.float32)
+    save_file({"embedding": weight}, path, {"format": "pt", "head": "embedding", "alpha": "4"})
+    cluster = start_cluster(path, [1], coordinators=1)
+    save_file({"embedding": weight, "head": weight}, path, {"alpha": "4"})
+    save_file({"embedding": weight}, tmp_path / "untied.safetensors", {"alpha": "4"})
+    np.savez(tmp_path / "model.npz", embedding=weight)
+    for published_path in (path, tmp_path / "untied.safetensors", tmp_path / "model.npz"):
+        cluster.run_command("model", "publish", published_path).expect_success()
+
+
+@pytest.mark.parametrize("option", ["copy", "freeze"])
+@pytest.mark.parametrize("masked_value", [-np.inf, np.finfo(np.float32).min])
+def test_refusal_of_a_published_mask_names_the_option(start_cluster, tmp_path, option, masked_value):
+    mask = np.triu(np.full((4, 4), masked_value, np.float32), 1)
+    paths = save_models(
+        tmp_path, {site: {"mask": mask, "weight": np.full(4, site, "f4")} for site in (0, 1, 2)}
+    )
+    base_path = paths.pop(0)
+    cluster = start_cluster(base_path, paths, coordinators=1)
+    publish_and_verify(cluster, base_path)
+    round_number = cluster.open_round()
+    cluster.submit_update(2, paths[2], round_number).expect_error(EXIT_USAGE, '"mask"', f"--{option} GLOB")
+    cluster.run_command("round", "abort", round_number)
+    publish_and_verify(cluster, base_path, **{option: "mask"})
+    check_round(cluster, cluster.run_round(paths), {"mask": mask, "weight": np.full(4, 1.5, "f4")})
+
+
+def test_refusal_of_a_published_float32_result_names_the_option(start_cluster, paths):
+    cluster = start_cluster(paths[1], paths, output_dtype="f32", coordinators=1)
+    result_path = cluster.fetch_round(cluster.run_round(paths), ".safetensors")
+    publish_and_verify(cluster, result_path)
+    round_number = cluster.open_round()
+    refusal = cluster.submit_update(1, result_path, round_number)
+    refusal.expect_error(EXIT_USAGE, "--output-dtype f32", "--new-layout")
+    cluster.run_command("round", "abort", round_number)
+    publish_and_verify(cluster, result_path, new_layout=True)
+    round_number = cluster.open_round([1], min_sites=1)
+    cluster.submit_update(1, result_path, round_number, allow_unchanged=True).expect_success()
 
 
 @pytest.mark.parametrize("output_dtype", [None, "f32"])

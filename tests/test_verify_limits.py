@@ -17,7 +17,7 @@ def create_cluster(start_cluster, tmp_path, monkeypatch):
 
 
 def measure_verify_bytes(cluster, sites, update_path):
-    round_number = cluster.run_round(dict.fromkeys(sites, update_path))
+    round_number = cluster.run_round(dict.fromkeys(sites, update_path), allow_unchanged=True)
     verify = cluster.start_command(
         "verify", round_number, *(f"--update={site}={update_path}" for site in sites)
     )

@@ -1,21 +1,16 @@
-# N180: `model publish` does not take the file's metadata
+# N180: `model publish` did not take the file's metadata
 
 **Found by.** An independent test of the clients, by a model.
 
-**Symptom.** A LoRA file with the model's tensors and another `lora_alpha` in its `__metadata__` was published with exit code 0 and no message.
-`fetch` returned its tensors with the earlier value.
+**Symptom.** A LoRA file with the model's tensors and another `lora_alpha` in its `__metadata__` was published with exit code 0.
+`fetch` returned its tensors with the earlier value. 0.6.0 warned, but not about a key that the file lacked.
 
 **Cause.** Metadata is stored with the model, not with each round, and a publish without `--new-layout` keeps the model.
 
-**Open.** The command now names the keys that it does not take, and the remedy. That is no fix. Two were considered, and not built:
+**Fix.** The publish is refused, and names the keys. `--new-layout` takes the file's metadata, and `--ignore-metadata` keeps the model's. The latter exists because many
+trainers write a step count, and a change of the model ends `--base` and `model rollback` for all earlier rounds. That is also why other metadata is not an implicit change.
+Ties, an absent `format` or `DCP_VERSION`, and the cluster's own `shardfold.` entries are no difference.
 
-- Treating other metadata as a change of the model. Many trainers write a step count or a time there. Each publish of such a file would end
-  `--base` and `model rollback` for all earlier rounds, and would need the frozen tensors again.
-- A refusal. It would stop every such publish, for entries that almost never affect the model.
-
-Metadata for each round needs a new format of the round's record.
-
-**Tests.** `test_metadata_is_published_or_named_in_a_warning` in tests/test_publishing.py, and the expected failure in
-tests/known_issues/test_metadata.py.
+**Tests.** `test_other_metadata_is_refused_until_an_option_decides` and `test_ties_and_formats_without_metadata_are_no_difference` in tests/test_publishing.py.
 
 **Cost.** None.

@@ -33,7 +33,7 @@ def run_rank(
 
     distributed.barrier()
     started_at = time.monotonic()
-    client.submit(state, round, max_rate=max_rate, progress=False)
+    client.submit(state, round, allow_unchanged=True, max_rate=max_rate, progress=False)
     submit_seconds = time.monotonic() - started_at
     for part in parts.values():
         part.zero_()

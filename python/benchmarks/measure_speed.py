@@ -60,11 +60,15 @@ def measure_speed(binary: Path, update_megabytes: int, run_count: int, directory
             return cluster.connect_site(1)
 
         submit_cases: dict[str, Callable[[int], object]] = {
-            "submit: binary": lambda round: run_binary("submit", update, f"--round={round}"),
-            "submit: file": lambda round: connect().submit(update, round),
-            "submit: arrays": lambda round: connect().submit(arrays, round),
-            "submit: state dict": lambda round: connect().submit(tensors, round),
-            "submit: transposed tensors": lambda round: connect().submit(transposed, round),
+            "submit: binary": lambda round: run_binary(
+                "submit", update, f"--round={round}", "--allow-unchanged"
+            ),
+            "submit: file": lambda round: connect().submit(update, round, allow_unchanged=True),
+            "submit: arrays": lambda round: connect().submit(arrays, round, allow_unchanged=True),
+            "submit: state dict": lambda round: connect().submit(tensors, round, allow_unchanged=True),
+            "submit: transposed tensors": lambda round: connect().submit(
+                transposed, round, allow_unchanged=True
+            ),
         }
         compare_cases(submit_cases, lambda: operator.open_round(min_sites=1)["round"], run_count)
 

@@ -16,7 +16,6 @@ class Receipt(TypedDict):
     update_bytes: int
     bytes_sent: int
     has_optimizer_state: bool
-    warning: str | None
     wire_bytes: int
 
 

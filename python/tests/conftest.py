@@ -18,8 +18,13 @@ def session_cluster() -> Iterator[shardfold.LocalCluster]:
 
 
 @pytest.fixture
-def cluster(session_cluster: shardfold.LocalCluster) -> Iterator[shardfold.LocalCluster]:
-    """A shared cluster for `build_model`, with no live round."""
+def cluster(
+    request: pytest.FixtureRequest, session_cluster: shardfold.LocalCluster
+) -> Iterator[shardfold.LocalCluster]:
+    """A shared cluster for `build_model`, with no live round. No test's update equals its latest commit."""
+    # A module that overrides `session_cluster` has another model, and publishes it in each test.
+    if not hasattr(request.module, "session_cluster"):
+        session_cluster.connect_operator().publish(build_model(999).state_dict(), progress=False)
     yield session_cluster
     operator = session_cluster.connect_operator()
     if live_round := operator.get_status()["live_round"]:

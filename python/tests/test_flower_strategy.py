@@ -4,6 +4,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from copy import deepcopy
+from functools import partial
 
 import numpy as np
 import pytest
@@ -23,8 +24,9 @@ TEACHER_NAMES = ["student", "teacher"]
 class LocalGrid:
     """Runs the mod and `train_arrays` on one thread for each site."""
 
-    def __init__(self, cluster, train_arrays):
+    def __init__(self, cluster, train_arrays, **mod_options):
         self.cluster, self.train_arrays, self.errors = cluster, train_arrays, []
+        self.run_mod = partial(offload_arrays, **mod_options)
 
     def get_node_ids(self):
         return SITES
@@ -50,7 +52,7 @@ class LocalGrid:
         site = message.metadata.dst_node_id
         config = {"shardfold-profile": str(self.cluster.get_site_profile(site))}
         try:
-            return offload_arrays(message, Context(1, site, config, RecordDict(), {}), self.train_model)
+            return self.run_mod(message, Context(1, site, config, RecordDict(), {}), self.train_model)
         except shardfold.ShardfoldError as error:
             self.errors.append(str(error))
             return Message(Error(0, str(error)), reply_to=message)
@@ -108,6 +110,14 @@ def test_only_declared_copies_may_differ(cluster):
     for tied in ({"teacher": "absent"}, {"absent": "student"}):
         with pytest.raises(shardfold.InvalidInputError, match="absent"):
             grid.run_strategy(arrays, 1, tied=tied)
+
+
+def test_unchanged_reply_fails_unless_the_mod_allows_it(cluster):
+    grid = LocalGrid(cluster, lambda arrays: {})
+    grid.run_strategy(build_ones("student"), 1)
+    assert ["allow_unchanged" in error for error in grid.errors] == [True, True]
+    grid = LocalGrid(cluster, lambda arrays: {}, allow_unchanged=True)
+    assert (grid.run_strategy(build_ones("student"), 1), grid.errors) == ({"student": 1}, [])
 
 
 def test_resumed_adam_continues_its_bias_correction(cluster):
@@ -247,7 +257,7 @@ def test_last_mean_is_published_with_its_noise(cluster):
 
 
 def test_resumed_run_continues_a_round_that_commits_after_its_start(cluster, monkeypatch):
-    operator, grid = cluster.connect_operator(), LocalGrid(cluster, lambda arrays: {})
+    operator, grid = cluster.connect_operator(), LocalGrid(cluster, lambda arrays: {}, allow_unchanged=True)
     operator.publish(build_ones("student"))
     round = operator.open_round([1], min_sites=1)["round"]
     has_listed_rounds, list_rounds = threading.Event(), shardfold.Operator.list_rounds
@@ -321,7 +331,7 @@ def test_last_change_of_a_result_is_published_without_an_evaluation(cluster):
             arrays, metrics = super().aggregate_train(server_round, replies)
             return build_record({name: 2 * array.numpy() for name, array in arrays.items()}), metrics
 
-    grid = LocalGrid(cluster, lambda _: {})
+    grid = LocalGrid(cluster, lambda _: {}, allow_unchanged=True)
     assert grid.run_strategy(build_ones("student"), 2, DoublingFedAvg) == {"student": 4}
     assert grid.run_strategy({}, 1) == {"student": 4}
 

@@ -149,7 +149,13 @@ def run_trainer(model, output_directory, max_steps):
             initial_weights.update(copy_weights(model))
 
     arguments = transformers.TrainingArguments(
-        output_directory, max_steps=max_steps, save_steps=1, report_to=[], disable_tqdm=True, use_cpu=True
+        output_directory,
+        max_steps=max_steps,
+        save_steps=1,
+        report_to=[],
+        disable_tqdm=True,
+        use_cpu=True,
+        lr_scheduler_type="constant",
     )
     dataset = [{"input_ids": tokens, "labels": tokens} for tokens in torch.randint(0, 64, (32, 8))]
     trainer = transformers.Trainer(model, arguments, train_dataset=dataset, callbacks=[StartRecorder()])

@@ -826,3 +826,22 @@ def test_all_ranks_find_a_discarded_delta_above_a_limit(stage_cluster, start_ran
     operator.abort_round(operator.open_round(base=1, optimizer=SUM_OF_DELTAS, max_staleness=1)["round"])
     futures = start_ranks(2, discard_diverged_delta, stage_cluster.connect_site(1), operator)
     assert wait_for_results(futures) == [{1}, {1}]
+
+
+def submit_fetched_state(client, round):
+    state = distribute_state(9, (3,))
+    client.fetch_into(state)
+    state["step_count"] += 1
+    with pytest.raises(shardfold.UnchangedUpdateError, match="allow_unchanged"):
+        client.submit(state, round)
+    # One rank checks the slice of this tensor, and the others find their slices unchanged.
+    state["scale"] += 1
+    return client.submit(state, round)["is_committed"]
+
+
+def test_unchanged_update_is_refused_on_all_ranks(cluster, operator, start_ranks):
+    operator.publish(build_model(0).state_dict())
+    round = operator.open_round([1], min_sites=1, cutoff=TIMEOUT_SECONDS)["round"]
+    assert (
+        wait_for_results(start_ranks(3, submit_fetched_state, cluster.connect_site(1), round)) == [True] * 3
+    )

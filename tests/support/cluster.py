@@ -42,6 +42,7 @@ class Cluster:
         self.clocks = WallClocks(directory.with_name(f"{directory.name}-clocks"))
         self._processes: list[Process] = []
         self._update_kinds: dict[int, object] = {}
+        self._published_paths: set[object] = set()
 
     def create(self, model: Path, sites: Iterable[int] | str, **options: object) -> "Cluster":
         arguments = format_options({"like": model, "sites": sites, **options})
@@ -81,6 +82,8 @@ class Cluster:
 
     def start_command(self, *arguments: object, site: int | None = None, **options: object) -> Process:
         """Starts a command as `site`, or as the operator."""
+        if arguments[:2] == ("model", "publish"):
+            self._published_paths.add(arguments[2])
         option_arguments = format_options({"profile": self.get_profile(site), **options})
         return self.spawn(*arguments, *option_arguments, name="operator" if site is None else f"site-{site}")
 
@@ -116,7 +119,9 @@ class Cluster:
         return shown
 
     def start_submit(self, site: int, update: Path, round_number: int, **options: object) -> Process:
+        """A test that publishes one of its sites' updates submits that file with `--allow-unchanged`."""
         options = {"round": round_number, "progress_interval": "50ms", **options}
+        options.setdefault("allow_unchanged", update in self._published_paths or None)
         options.setdefault("updates", self._update_kinds.get(round_number))
         return self.start_command("submit", update, site=site, **options)
 
@@ -124,14 +129,23 @@ class Cluster:
         return self.start_submit(site, update, round_number, **options).wait_for_exit()
 
     def run_round(
-        self, updates: Mapping[int, Path], /, weights: Mapping[int, int] | None = None, **options: object
+        self,
+        updates: Mapping[int, Path],
+        /,
+        weights: Mapping[int, int] | None = None,
+        allow_unchanged: bool = False,
+        **options: object,
     ) -> int:
-        """Opens a round with `options`, submits every update, and expects all of them to be committed."""
+        """Opens a round with `options`, submits every update, and expects all of them to be committed.
+
+        A round of one site commits its update as it is, so tests use it to repeat a model.
+        """
         round_number = self.open_round(updates, **options)
+        submit_options = {"base": options.get("base")}
+        if allow_unchanged or len(updates) == 1:
+            submit_options["allow_unchanged"] = True
         submits = [
-            self.start_submit(
-                site, path, round_number, weight=weights and weights[site], base=options.get("base")
-            )
+            self.start_submit(site, path, round_number, weight=weights and weights[site], **submit_options)
             for site, path in updates.items()
         ]
         for submit in submits:

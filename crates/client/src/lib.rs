@@ -17,6 +17,7 @@ mod progress;
 mod ranks;
 mod records;
 mod reference;
+mod slice_hasher;
 mod source;
 mod step_count;
 mod stripes;

@@ -39,6 +39,7 @@ class Operator(Client):
         copy: str | Iterable[str] = (),
         slices: int | None = None,
         rank_count: int | None = None,
+        ignore_metadata: bool = False,
         max_rate: Rate | None = None,
         progress: ProgressOption = None,
         group: "ProcessGroup | None" = None,
@@ -47,7 +48,8 @@ class Operator(Client):
 
         With `new_layout`, its tensors are the cluster's model from this round on. The names or globs in
         `freeze` and `copy` imply that. `slices` changes the slice count. A new layout from the rank files of
-        `torch.distributed.checkpoint` needs `rank_count`, the world size that saved them.
+        `torch.distributed.checkpoint` needs `rank_count`, the world size that saved them. A file whose
+        `__metadata__` differs from the model's needs `new_layout`, or `ignore_metadata` to keep the model's.
         """
         change = {
             "is_new_layout": new_layout,
@@ -55,6 +57,7 @@ class Operator(Client):
             "copy_globs": [copy] if isinstance(copy, str) else list(copy),
             "slice_count": slices,
             "rank_count": rank_count,
+            "should_ignore_metadata": bool(ignore_metadata),
         }
         return self._upload(
             model,

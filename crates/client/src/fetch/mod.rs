@@ -13,6 +13,7 @@ mod shared_memory;
 mod slices;
 mod stream;
 mod transfer;
+mod value_digests;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -33,6 +34,7 @@ pub(crate) use self::local::LocalCopy;
 use self::local::{has_layout, open_reference};
 pub(crate) use self::transfer::get_key;
 use self::transfer::{Destination, PIN_RENEWAL_INTERVAL, Transfer};
+pub(crate) use self::value_digests::{build_base_geometry, has_averaged_lanes};
 use crate::client::{Client, expect_response};
 use crate::files::{StagedOutput, bind_targets, check_replaced_tensors, lock_output};
 use crate::model::append_frozen_tensors;
@@ -194,7 +196,8 @@ impl Client {
                 self.release_download(result.round, result.reader, None).await;
                 return Ok(false);
             }
-            self.download_slices(result, plan, staged.clone(), Some(staged.clone()), options).await.map(|()| true)
+            let download = |sink| self.download_slices(result, plan, sink, Some(staged.clone()), options);
+            self.record_value_digests(result, staged.clone(), download).await.map(|()| true)
         };
         let is_written = writing.await;
         let cancellation = tokio_util::sync::CancellationToken::new();
@@ -223,9 +226,21 @@ impl Client {
         options: &FetchOptions,
     ) -> Result<()> {
         self.select_model(result.round).check_reference(options.reference.as_ref()).await?;
-        self.download_slices(result, self.plan_fetch(result, options, None).await?, sink, None, options).await?;
+        let plan = self.plan_fetch(result, options, None).await?;
+        self.record_value_digests(result, sink, |sink| self.download_slices(result, plan, sink, None, options)).await?;
         options.progress.set_phase(Phase::Finished);
         Ok(())
+    }
+
+    /// Like `fetch_to_sink`, for only `slices` and without the other ranks.
+    pub(crate) async fn fetch_slices(
+        &self,
+        result: &RoundResult,
+        slices: Vec<SliceIndex>,
+        sink: Arc<dyn RangeSink>,
+    ) -> Result<()> {
+        let plan = FetchPlan { geometry: result.geometry.clone(), slices, reference: None, current_slices: Vec::new() };
+        self.download_slices(result, plan, sink, None, &FetchOptions::default()).await
     }
 
     pub(crate) async fn get_download(&self, selector: RoundSelector, reader: ReaderId) -> Result<Download> {

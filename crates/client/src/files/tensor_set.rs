@@ -1,5 +1,7 @@
 //! The named tensors of a model or update, and the layout that they define.
 
+mod quantization;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{self, Read};
@@ -11,6 +13,7 @@ use safetensors::Dtype;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 
+use self::quantization::list_averaged_scales;
 use super::checkpoint::{CheckpointDirectory, InputFiles};
 use super::extents::{InputFile, Location, Storage};
 use super::formats::{self, Header, Index, TensorEntry};
@@ -81,7 +84,7 @@ impl TensorSet {
 
     /// Returns the layout of a cluster for this model. Tensors that match one of `copy_globs` are copied.
     pub fn build_layout(&self, copy_globs: &[String]) -> Result<Layout> {
-        self.build_layout_copying(&self.match_globs("--copy", copy_globs)?)
+        self.build_layout_copying(&self.match_globs("--copy", copy_globs)?, &BTreeSet::new())
     }
 
     /// Returns the names that match one of `globs`. Each must match a name. `option` names them in an error.
@@ -98,8 +101,13 @@ impl TensorSet {
         Ok(names)
     }
 
-    pub(crate) fn build_layout_copying(&self, copied_names: &BTreeSet<String>) -> Result<Layout> {
-        let mut layout = self.describe_tensors();
+    /// The tensors of both `copied_names` and `frozen_names` get a lane for each byte.
+    pub(crate) fn build_layout_copying(
+        &self,
+        copied_names: &BTreeSet<String>,
+        frozen_names: &BTreeSet<String>,
+    ) -> Result<Layout> {
+        let (mut layout, copied_names) = (self.describe_tensors(), copied_names | frozen_names);
         for tensor in layout.tensors.iter_mut().filter(|tensor| copied_names.contains(&tensor.name)) {
             tensor.lane_type = LaneType::Byte;
         }
@@ -109,11 +117,25 @@ impl TensorSet {
             .filter(|(tensor, is_copied)| tensor.lane_type == LaneType::Byte && !is_copied)
             .map(|(tensor, _)| format!("{:?} ({})", tensor.name, tensor.dtype))
             .collect();
+        let scales = list_averaged_scales(&layout, |name| frozen_names.contains(name));
+        let scales: Vec<_> = scales.iter().map(|name| format!("{name:?}")).collect();
         let cause = if !unsupported.is_empty() {
+            let addition = if scales.is_empty() {
+                String::new()
+            } else {
+                format!(", as well as their scales {}", format_list(&scales))
+            };
             format!(
                 "cannot average {}: only F32, BF16 and F16 are averaged; convert the tensors, or name them with \
-                 --copy GLOB to take them from the lowest accepted site",
+                 --copy GLOB to take them from the lowest accepted site{addition}",
                 format_list(&unsupported)
+            )
+        } else if !scales.is_empty() {
+            format!(
+                "cannot average {}: the quantized codes of the same modules are copied from one site, and only that \
+                 site's scales decode them; name these tensors with --copy GLOB too. To average the layers, dequantize \
+                 them; if no site trains them, name codes and scales with `model publish --freeze GLOB`",
+                format_list(&scales)
             )
         } else if layout.tensors.iter().all(|tensor| tensor.byte_count == 0) {
             "the model has no tensor data".into()

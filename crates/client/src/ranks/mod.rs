@@ -79,6 +79,11 @@ impl Client {
         self.timeout.max(group::MIN_SILENCE_TIMEOUT)
     }
 
+    /// Returns 0 outside a collective call.
+    pub(crate) fn get_rank(&self) -> usize {
+        self.ranks.as_ref().map_or(0, |group| group.rank)
+    }
+
     /// Returns whether this process checks and downloads `slice`.
     pub(crate) fn is_own_slice(&self, slice: SliceIndex) -> bool {
         self.ranks.as_ref().is_none_or(|group| group.get_slice_rank(slice) == group.rank)
@@ -101,9 +106,17 @@ impl Client {
 
     /// Returns the `value` of rank 0.
     pub(crate) async fn share_first_value<T: Serialize + serde::de::DeserializeOwned>(&self, value: T) -> Result<T> {
+        Ok(self.gather_rank_values(value).await?.swap_remove(0))
+    }
+
+    /// Returns the `value` of each rank.
+    pub(crate) async fn gather_rank_values<T: Serialize + serde::de::DeserializeOwned>(
+        &self,
+        value: T,
+    ) -> Result<Vec<T>> {
         match &self.ranks {
-            Some(group) => Ok(group.gather_values(&value).await?.swap_remove(0)),
-            None => Ok(value),
+            Some(group) => group.gather_values(&value).await,
+            None => Ok(vec![value]),
         }
     }
 }

@@ -1,11 +1,15 @@
 //! Submitting an update: validate and checksum, offer, then serve the aggregators until the outcome is known.
 
+mod base_comparison;
 mod connection;
+mod copied_tensors;
 mod digest_cache;
+mod metadata;
 mod payload;
 mod prepare;
 mod publish;
 mod session;
+mod training_check;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,6 +30,7 @@ pub use self::prepare::PreparedUpdate;
 use self::prepare::check_weight;
 pub(crate) use self::prepare::{build_digest_tree, scan_update};
 pub use self::publish::ModelChange;
+use self::training_check::TrainingCheck;
 use crate::client::Client;
 use crate::files::check_latest_save;
 use crate::parallel::run_blocking;
@@ -86,8 +91,6 @@ pub struct Receipt {
     pub bytes_sent: u64,
     /// A publish has also committed the optimizer state of an archive.
     pub has_optimizer_state: bool,
-    /// Names the entries of a published file's metadata that the round does not have.
-    pub warning: Option<String>,
 }
 
 impl Client {
@@ -141,13 +144,22 @@ impl Client {
             get_view().await?;
             Ok(client.get_vector().await?.layout_id)
         };
-        let source = client.open_update_of_layout(update, layout_id).await?;
+        let source = match client.open_update_of_layout(update.clone(), layout_id).await {
+            Ok(source) => source,
+            Err(error) => return Err(Box::pin(client.explain_widened_update(update, error)).await),
+        };
         client.check_reference(options.reference.as_ref()).await?;
         let has_offered = client.check_admission(get_view().await?, options).await?;
+        let check = match has_offered {
+            true => TrainingCheck::default(),
+            false => Box::pin(client.start_training_check(get_view().await?, source.clone(), options)).await?,
+        };
         let leader_wait = started_at.elapsed();
         let resumed_bytes =
             if has_offered { client.resume_from_cache(round, source.clone(), options).await? } else { 0 };
-        let prepared = client.prepare_source(source, options.weight, &options.progress).await?;
+        let prepared =
+            client.prepare_source(source, options.weight, check.comparison.clone(), &options.progress).await?;
+        client.finish_training_check(check, &prepared, options).await?;
         let receipt = session::run_session(self, round, &prepared, options, leader_wait).await?;
         Ok(Receipt { bytes_sent: resumed_bytes + receipt.bytes_sent, ..receipt })
     }
@@ -181,10 +193,10 @@ impl Client {
     /// The first step of `submit`, which does not need an open round.
     pub async fn prepare_update(&self, update: Update, weight: u64) -> Result<PreparedUpdate> {
         check_weight(weight)?;
-        self.prepare_source(self.open_update(update).await?, weight, &Progress::default()).await
+        self.prepare_source(self.open_update(update).await?, weight, None, &Progress::default()).await
     }
 
-    /// The second step of `submit`. It uses the prepared weight, not `options.weight`.
+    /// The second step of `submit`. It uses the prepared weight, not `options.weight`, and offers an unchanged update too.
     pub async fn submit_prepared(
         &self,
         round: RoundId,

@@ -9,9 +9,10 @@ use shardfold_core::digest::{Digest, DigestTree, InputDigests, SliceDigests};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::SliceIndex;
-use shardfold_core::layout::Layout;
+use shardfold_core::layout::{Layout, TensorSpec};
 use shardfold_core::statistics::PartialStatistics;
 
+use super::base_comparison::BaseComparison;
 use super::digest_cache::DigestCache;
 use crate::client::Client;
 use crate::parallel::{map_parallel, run_blocking};
@@ -31,6 +32,14 @@ pub struct PreparedUpdate {
     pub(super) tree: Arc<DigestTree>,
     pub(super) layout_id: Digest,
     pub(super) offer: Offer,
+}
+
+pub(super) struct ScanOptions {
+    pub weight: u64,
+    /// Replaces the model's layout in an error message.
+    pub new_layout: Option<Arc<Layout>>,
+    /// Receives the bytes that the pass reads.
+    pub comparison: Option<Arc<BaseComparison>>,
 }
 
 /// What reading one slice of an update yields.
@@ -100,28 +109,20 @@ impl Client {
         &self,
         source: Arc<dyn RangeSource>,
         weight: u64,
+        comparison: Option<Arc<BaseComparison>>,
         progress: &Progress,
     ) -> Result<PreparedUpdate> {
-        let vector = self.get_vector().await?;
-        self.prepare_geometry(
-            source,
-            Geometry::new(&vector, RoundKind::Average),
-            vector.layout_id,
-            None,
-            weight,
-            progress,
-        )
-        .await
+        let (vector, options) = (self.get_vector().await?, ScanOptions { weight, new_layout: None, comparison });
+        let geometry = Geometry::new(&vector, RoundKind::Average);
+        self.prepare_geometry(source, geometry, vector.layout_id, options, progress).await
     }
 
-    /// `new_layout` replaces the model's in an error message.
     pub(super) async fn prepare_geometry(
         &self,
         source: Arc<dyn RangeSource>,
         geometry: Geometry,
         layout_id: Digest,
-        new_layout: Option<Arc<Layout>>,
-        weight: u64,
+        ScanOptions { weight, new_layout, comparison }: ScanOptions,
         progress: &Progress,
     ) -> Result<PreparedUpdate> {
         let geometry = Arc::new(geometry);
@@ -129,7 +130,7 @@ impl Client {
         progress.set_phase(Phase::Checking);
         let cache = find_cache(self.profile_id, &*source, &geometry, weight);
         let slices = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
-        let scan = scan_update(source.clone(), geometry.clone(), slices, weight).await?;
+        let scan = scan_update(source.clone(), geometry.clone(), slices, weight, comparison).await?;
         source.check_unchanged()?;
         let verified_source = source.clone();
         run_blocking(move || verified_source.verify_checksums()).await?;
@@ -151,6 +152,7 @@ pub(crate) async fn scan_update(
     geometry: Arc<Geometry>,
     slices: Vec<SliceIndex>,
     weight: u64,
+    comparison: Option<Arc<BaseComparison>>,
 ) -> Result<std::result::Result<Vec<SliceScan>, InvalidLane>> {
     let blocks_per_batch = BATCH_BYTES / geometry.get_max_block_bytes();
     let mut batches: Vec<(SliceIndex, Range<u32>)> = Vec::new();
@@ -174,6 +176,9 @@ pub(crate) async fn scan_update(
                 Err(lane) => return Ok(Err(lane)),
             }
             digests.push(InputDigests::from_block(block, bytes));
+            if let Some(comparison) = &comparison {
+                comparison.add_range(*slice, range.start, bytes);
+            }
         }
         Ok(Ok((slice.0 as usize, digests, statistics)))
     });
@@ -209,7 +214,11 @@ fn describe_invalid_lane(
         value if value.is_infinite() => format!("{}infinity", if value < 0.0 { "-" } else { "" }),
         value => format!("{value:e}, and its product with the weight {weight} exceeds 2^100"),
     };
-    let message =
-        format!("tensor {:?} of shape {:?}: the value at flat index {index} is {cause}", tensor.name, tensor.shape);
+    let TensorSpec { name, shape, .. } = tensor;
+    let message = format!(
+        "tensor {name:?} of shape {shape:?}: the value at flat index {index} is {cause}. If training has not diverged and \
+         the tensor is a mask or a similar buffer, the operator must exclude it from the average, with `model publish FILE \
+         --copy GLOB` or `--freeze GLOB`"
+    );
     Ok(Error::new(ErrorCode::InvalidValue, message))
 }

@@ -13,6 +13,8 @@ use shardfold_core::protocol::control::{Request, RoundChange};
 use shardfold_core::protocol::view::{Download, NodeState, NodeStatus};
 use shardfold_core::settings::NodeRole;
 
+use super::metadata::{check_metadata, has_metadata_header};
+use super::prepare::ScanOptions;
 use super::{Receipt, SubmitOptions};
 use crate::archive::{open_state, prepare_import};
 use crate::client::Client;
@@ -24,7 +26,6 @@ use crate::source::{RangeSource, Update};
 
 /// The metadata of the frozen layout, which no output repeats, has this value for each name that `--copy` has matched.
 const COPIED_MARKER: &str = "copied";
-const MAX_REPORTED_KEY_COUNT: usize = 8;
 const NODE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How a publish changes the model. The default changes nothing.
@@ -42,6 +43,9 @@ pub struct ModelChange {
     /// Ignores the optimizer state beside an archived file, which otherwise commits as a second round.
     #[serde(default)]
     pub should_skip_optimizer_state: bool,
+    /// Keeps the model's metadata if the file's differs, which otherwise needs a new layout.
+    #[serde(default)]
+    pub should_ignore_metadata: bool,
     /// Entries to add to the metadata of the model.
     #[serde(default)]
     pub metadata: BTreeMap<String, String>,
@@ -52,7 +56,6 @@ struct Publication {
     kind: RoundKind,
     /// The model that the round introduces.
     new_model: Option<Model>,
-    warning: Option<String>,
 }
 
 impl Client {
@@ -62,16 +65,24 @@ impl Client {
     }
 
     /// Like `publish`. The changed model applies from this round on, if it commits.
-    pub async fn publish_model(&self, update: Update, change: ModelChange, options: &SubmitOptions) -> Result<Receipt> {
+    pub async fn publish_model(
+        &self,
+        update: Update,
+        mut change: ModelChange,
+        options: &SubmitOptions,
+    ) -> Result<Receipt> {
         if let Update::Path(path) = &update {
             let path = path.clone();
             run_blocking(move || check_latest_save(&path)).await?;
         }
         let state = if change.should_skip_optimizer_state { None } else { open_state(&update).await? };
         let (name, current) = self.get_named_model().await?;
-        let Publication { source, kind, new_model, warning } = match update {
-            Update::Source(source) => Publication { source, kind: RoundKind::Publish, new_model: None, warning: None },
-            update => self.bind_publication(open_tensors(update).await?, change, &current).await?,
+        let Publication { source, kind, new_model } = match update {
+            Update::Source(source) => Publication { source, kind: RoundKind::Publish, new_model: None },
+            update => {
+                change.should_ignore_metadata |= !has_metadata_header(&update);
+                self.bind_publication(open_tensors(update).await?, change, &current).await?
+            }
         };
         let (geometry, layout_id) = match &new_model {
             Some(model) => (model.build_full_geometry(kind), model.vector.layout_id),
@@ -83,7 +94,8 @@ impl Client {
             import = Some(prepare_import(self, state, model, &geometry, source.clone()).await?);
         }
         let new_layout = new_model.as_ref().map(|model| model.layout.clone());
-        let prepared = self.prepare_geometry(source, geometry, layout_id, new_layout, 1, &options.progress).await?;
+        let scan_options = ScanOptions { weight: 1, new_layout, comparison: None };
+        let prepared = self.prepare_geometry(source, geometry, layout_id, scan_options, &options.progress).await?;
         let request_id = self.generate_request_id().await?;
         let is_f32 = kind == RoundKind::PublishF32;
         let request = new_model.map_or(Request::OpenPublish { request_id, is_f32 }, |model| Request::ChangeModel {
@@ -99,7 +111,7 @@ impl Client {
             }
             self.submit_prepared(round, &prepared, options).await
         };
-        let result = submitting.await.map(|receipt| Receipt { warning, ..receipt });
+        let result = submitting.await;
         if result.as_ref().is_err_and(|error| !error.code.is_retryable())
             && let Err(error) = self.change_round(round, RoundChange::Abort).await
         {
@@ -107,6 +119,19 @@ impl Client {
         }
         let (receipt, Some(import)) = (result.clone()?, import) else { return result };
         Ok(Receipt { round: import.commit_round(self, receipt.round).await?, has_optimizer_state: true, ..receipt })
+    }
+
+    /// Extends the `error` of matching `update` to the model if it has the dtypes of a result, which a publish accepts.
+    pub(super) async fn explain_widened_update(&self, update: Update, error: Error) -> Error {
+        if error.code == ErrorCode::LayoutMismatch
+            && let (Ok(tensors), Ok(model)) = (open_tensors(update).await, self.get_model().await)
+            && choose_round_kind(&tensors.describe_tensors(), &model) == RoundKind::PublishF32
+        {
+            let advice = "--output-dtype f32 widens only results; for F32 updates, the operator must publish an F32 \
+                          file with `model publish FILE --new-layout`";
+            return Error::new(error.code, format!("{error}. {advice}"));
+        }
+        error
     }
 
     /// Fails if another publish changed the model before `round` opened. None can while it is live.
@@ -162,7 +187,7 @@ impl Client {
             let vector = VectorSpec::new(&model.layout, slice_count, 0, is_output_f32);
             model.vector = Arc::new(VectorSpec { block_lane_count, ..vector });
         }
-        let given = tensors.describe_tensors();
+        let (given, origin) = (tensors.describe_tensors(), tensors.origin.clone());
         let has_frozen = build_update_layout(&given, &model).tensors.len() > model.layout.tensors.len();
         let kind = choose_round_kind(&given, &model);
         let published = model.clone().apply_result_dtypes(kind);
@@ -176,11 +201,13 @@ impl Client {
             }
             _ => error,
         })?;
-        let warning = describe_ignored_metadata(&given, &model.layout);
+        if !is_new_layout && !change.should_ignore_metadata {
+            check_metadata(&origin, &given, &model)?;
+        }
         let is_changed = change.slice_count.is_some()
             || model != *current
             || has_frozen && !self.has_stored_frozen_tensors(&model, kind, source.clone()).await?;
-        Ok(Publication { source, kind, new_model: is_changed.then_some(model), warning })
+        Ok(Publication { source, kind, new_model: is_changed.then_some(model) })
     }
 
     /// Returns whether the cluster holds the frozen tensors of `model` with the values that `source` has.
@@ -233,15 +260,6 @@ impl Client {
     }
 }
 
-/// Metadata is part of the model, and a change of the model ends rollbacks to earlier rounds, so it needs a new layout.
-fn describe_ignored_metadata(given: &Layout, model: &Layout) -> Option<String> {
-    let is_ignored = |key: &&String| model.metadata.get(*key) != given.metadata.get(*key);
-    let keys: Vec<_> = given.metadata.keys().filter(is_ignored).take(MAX_REPORTED_KEY_COUNT).collect();
-    (!keys.is_empty()).then(|| {
-        format!("the round keeps the model's metadata; to publish the file's values of {keys:?}, pass --new-layout")
-    })
-}
-
 /// Only a connected node has a version.
 fn is_working(node: &NodeStatus) -> bool {
     node.state == NodeState::Up
@@ -275,7 +293,7 @@ fn build_layouts(tensors: &TensorSet, change: &ModelChange, previous: &Model) ->
         });
         copied_names.extend(copied.map(|tensor| tensor.name.clone()));
     }
-    let mut layout = tensors.build_layout_copying(&(&copied_names | &frozen_names))?;
+    let mut layout = tensors.build_layout_copying(&copied_names, &frozen_names)?;
     let frozen: Vec<_> = layout.tensors.extract_if(.., |tensor| frozen_names.contains(&tensor.name)).collect();
     let is_marked =
         |tensor: &&TensorSpec| copied_names.contains(&tensor.name) && !matches!(tensor.dtype.as_str(), "I64" | "BOOL");

@@ -96,7 +96,6 @@ pub(super) async fn run_session(
     options.progress.set_phase(Phase::Finished);
     Ok(Receipt {
         has_optimizer_state: false,
-        warning: None,
         round,
         is_committed,
         weight: update.offer.weight,

@@ -97,6 +97,9 @@ pub enum ModelCommand {
         /// Change the slice count [default: unchanged, or for a new layout as in `init`]
         #[arg(long, value_name = "M")]
         slices: Option<u32>,
+        /// Publish only the tensors of a file whose __metadata__ differs from the model's
+        #[arg(long, conflicts_with_all = ["new_layout", "freeze", "copy"])]
+        ignore_metadata: bool,
         /// Ignore NAME.optimizer.safetensors, which `archive` writes beside NAME.safetensors
         #[arg(long)]
         no_optimizer_state: bool,
@@ -212,13 +215,24 @@ pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> Com
 pub async fn run_model_command(command: ModelCommand, context: &Context) -> CommandResult {
     let client = context.create_client()?;
     let (file, change, transfer) = match command {
-        ModelCommand::Publish { file, new_layout, freeze, copy, rank_count, slices, no_optimizer_state, transfer } => {
+        ModelCommand::Publish {
+            file,
+            new_layout,
+            freeze,
+            copy,
+            rank_count,
+            slices,
+            ignore_metadata,
+            no_optimizer_state,
+            transfer,
+        } => {
             let change = ModelChange {
                 is_new_layout: new_layout,
                 copy_globs: copy,
                 freeze_globs: freeze,
                 slice_count: slices,
                 rank_count,
+                should_ignore_metadata: ignore_metadata,
                 should_skip_optimizer_state: no_optimizer_state,
                 ..Default::default()
             };
@@ -242,11 +256,10 @@ fn print_receipt(receipt: &Receipt, wire_bytes: u64, subject: &str, context: &Co
     let value = json!({
         "round": round, "state": state, "weight": weight, "digest": digest,
         "update_bytes": update_bytes, "bytes_sent": bytes_sent, "wire_bytes": wire_bytes,
-        "has_optimizer_state": receipt.has_optimizer_state, "warning": receipt.warning,
+        "has_optimizer_state": receipt.has_optimizer_state,
     });
     let (size, sent) = (format_size(*update_bytes), format_size(wire_bytes));
     let text = format!("{subject} {state} in round {round}: {size}, {sent} sent.");
-    let text = receipt.warning.iter().fold(text, |text, warning| format!("{text}\nWarning: {warning}."));
     context.output.finish_command(&value, text, None)
 }
 

@@ -1,0 +1,186 @@
+"""Updates that were not trained, and copied tensors that were differenced."""
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file, save_file
+
+from tests.support.command import EXIT_REFUSED, EXIT_USAGE
+from tests.support.reference import BFLOAT16, assert_same_tensors, generate_vector
+
+SUM_OF_DELTAS = {"optimizer": "sgd", "updates": "deltas", "momentum": 0, "learning_rate": 1}
+POSITION_IDS = np.arange(70_001)
+
+
+def build_model(seed, dtype=np.float32):
+    """The 3 bytes of `b_mask` misalign the later lanes with the blocks of a download."""
+    return {
+        "a_weight": generate_vector([seed, 0], 300_001).astype(dtype),
+        "b_mask": np.ones(3, bool),
+        "c_weight": generate_vector([seed, 1], 300_001).astype(dtype),
+        "d_step_count": np.array(7),
+        "e_bias": generate_vector([seed, 2], 5).astype(dtype),
+    }
+
+
+@pytest.fixture
+def save_model(tmp_path):
+    def save_tensors(tensors):
+        path = tmp_path / f"model-{len(list(tmp_path.glob('model-*')))}.safetensors"
+        save_file(tensors, path)
+        return path
+
+    return save_tensors
+
+
+@pytest.fixture
+def publish_model(start_cluster, save_model, tmp_path):
+    """Returns a cluster of sites 1 to 3 whose round 1 has the tensors."""
+
+    def start_and_publish(tensors, freeze=None, slices=4, **options):
+        path = save_model(tensors)
+        cluster = start_cluster(path, [1, 2, 3], coordinators=1, aggregators=2, slices=slices, **options)
+        cluster.environment["XDG_CACHE_HOME"] = str(tmp_path / "cache")
+        cluster.run_command("model", "publish", path, freeze=freeze).expect_success()
+        return cluster
+
+    return start_and_publish
+
+
+def expect_unchanged(result, *message_parts):
+    assert result.expect_error(EXIT_USAGE, "--allow-unchanged", *message_parts)["error"] == "unchanged_update"
+
+
+def submit_alone(cluster, path, round_options=None, **options):
+    """Submits as site 1 to a round of its own, which is aborted if the site has not offered."""
+    round_number = cluster.open_round([1], min_sites=1, **(round_options or {}))
+    result = cluster.submit_update(1, path, round_number, **options)
+    if not cluster.show_round(round_number)["offered"]:
+        cluster.run_command("round", "abort", round_number)
+    return result
+
+
+@pytest.mark.parametrize("dtype", [np.float32, BFLOAT16], ids=str)
+@pytest.mark.parametrize(("round_base", "declared_base"), [(1, 1), (None, 1), (None, None)])
+def test_base_is_refused_and_the_site_can_correct_it(
+    publish_model, save_model, dtype, round_base, declared_base
+):
+    base, trained = build_model(0, dtype), build_model(1, dtype)
+    cluster = publish_model(base)
+    round_number = cluster.open_round([1], min_sites=1, base=round_base)
+    expect_unchanged(cluster.submit_update(1, save_model(base), round_number, base=declared_base), "round 1")
+    assert cluster.show_round(round_number)["offered"] == []
+    cluster.submit_update(1, save_model(trained), round_number, base=declared_base).expect_success()
+    assert_same_tensors(load_file(cluster.fetch_round(round_number, ".safetensors")), trained)
+
+
+def test_round_without_base_compares_with_the_latest_commit(publish_model, save_model):
+    cluster = publish_model(build_model(0))
+    mean = cluster.run_round({site: save_model(build_model(site)) for site in (1, 2)})
+    mean_path = cluster.fetch_round(mean, ".safetensors")
+    # The second attempt follows an aborted round.
+    for _ in range(2):
+        expect_unchanged(submit_alone(cluster, mean_path), f"round {mean}")
+
+
+@pytest.mark.parametrize("output_dtype", [None, "f32"])
+@pytest.mark.parametrize("name", ["a_weight", "c_weight", "e_bias"])
+def test_one_changed_bit_is_accepted(publish_model, save_model, output_dtype, name):
+    cluster = publish_model(build_model(0, BFLOAT16), output_dtype=output_dtype)
+    mean = cluster.run_round({site: save_model(build_model(site, BFLOAT16)) for site in (1, 2)})
+    fetched = load_file(cluster.fetch_round(mean, ".safetensors", site=1))
+    model = {name: fetched[name].astype(tensor.dtype) for name, tensor in build_model(0, BFLOAT16).items()}
+    expect_unchanged(submit_alone(cluster, save_model(model)))
+    model[name].view(np.uint16)[-1] ^= 1
+    submit_alone(cluster, save_model(model)).expect_success()
+
+
+def test_changed_counters_are_no_training(publish_model, save_model):
+    cluster = publish_model(build_model(0))
+    model = load_file(cluster.fetch_round(1, ".safetensors", site=1))
+    expect_unchanged(submit_alone(cluster, save_model({**model, "d_step_count": np.array(8)})))
+
+
+def test_frozen_values_are_no_training(publish_model, save_model):
+    model = build_model(0)
+    cluster = publish_model(model, freeze="a_weight")
+    expect_unchanged(submit_alone(cluster, save_model({**model, "a_weight": model["c_weight"].copy()})))
+    del model["a_weight"]
+    expect_unchanged(submit_alone(cluster, save_model(model)))
+
+
+def test_allowed_update_reports_its_outcome_without_the_option(publish_model, save_model):
+    cluster, path = publish_model(build_model(0)), save_model(build_model(0))
+    first = submit_alone(cluster, path, {"base": 1}, base=1, allow_unchanged=True).expect_success()
+    repeated = cluster.submit_update(1, path, first["round"], base=1).expect_success()
+    assert (repeated["state"], repeated["digest"], repeated["bytes_sent"]) == (
+        "committed",
+        first["digest"],
+        0,
+    )
+
+
+def test_wrong_declaration_is_reported_first(publish_model, save_model):
+    cluster, path = publish_model(build_model(0)), save_model(build_model(0))
+    assert submit_alone(cluster, path, {"base": 1}).expect_error(EXIT_REFUSED)["error"] == "stale_base"
+    result = submit_alone(cluster, path, updates="deltas")
+    assert result.expect_error(EXIT_REFUSED)["error"] == "update_kind_mismatch"
+
+
+@pytest.mark.parametrize("optimizer", ["sgd", "none"])
+def test_delta_of_zeros_is_refused(publish_model, save_model, optimizer):
+    base = {"step_count": np.array(7), "weight": np.ones(1000, np.float32)}
+    cluster, zeros = publish_model(base), save_model({**base, "weight": np.full(1000, -0.0, np.float32)})
+    options = {"optimizer": optimizer, "updates": "deltas", "base": 1}
+    expect_unchanged(submit_alone(cluster, zeros, options, base=1), "delta is zero")
+    submit_alone(cluster, zeros, options, base=1, allow_unchanged=True).expect_success()
+    # A delta may have the values of its base.
+    submit_alone(cluster, save_model(base), options, base=1).expect_success()
+
+
+def build_delta(value, **copied_tensors):
+    return {
+        "position_ids": POSITION_IDS,
+        "step_count": np.array(7),
+        "token_type_ids": np.zeros(9, np.int64),
+        "weight": np.full(100_000, value, np.float32),
+        **copied_tensors,
+    }
+
+
+@pytest.mark.parametrize("is_stale", [False, True])
+def test_differenced_copied_tensor_is_refused(publish_model, save_model, is_stale):
+    cluster, options = publish_model(build_delta(8)), {**SUM_OF_DELTAS, "base": 1, "max_staleness": 1}
+    if is_stale:
+        options["base"] = submit_alone(cluster, save_model(build_delta(1)), options, base=1).last_line[
+            "round"
+        ]
+    for value, allow_unchanged in [(0.25, None), (0, True)]:
+        path = save_model(build_delta(value, position_ids=0 * POSITION_IDS))
+        result = submit_alone(cluster, path, options, base=1, allow_unchanged=allow_unchanged)
+        assert result.expect_error(EXIT_USAGE, '"position_ids"', "its value")["error"] == "invalid_value"
+    expect_unchanged(submit_alone(cluster, save_model(build_delta(0)), options, base=1))
+
+
+def test_differenced_tensor_whose_first_slices_are_zero_is_refused(publish_model, save_model):
+    base = {"position_ids": np.arange(4), "weight": np.ones(8, np.float32)}
+    cluster, path = (
+        publish_model(base, slices=32),
+        save_model({**base, "position_ids": np.zeros(4, np.int64)}),
+    )
+    submit_alone(cluster, path, {**SUM_OF_DELTAS, "base": 1}, base=1).expect_error(
+        EXIT_USAGE, '"position_ids"'
+    )
+
+
+def test_correct_zeros_in_copied_tensors_are_accepted(publish_model, save_model):
+    cluster, options = publish_model(build_delta(8)), {**SUM_OF_DELTAS, "base": 1}
+    # `token_type_ids` is zero in the base too, and the counter was reset.
+    receipt = submit_alone(cluster, save_model(build_delta(0.25, step_count=np.array(0))), options, base=1)
+    result = load_file(cluster.fetch_round(receipt.expect_success()["round"], ".safetensors"))
+    assert_same_tensors(result, build_delta(8.25, step_count=np.array(0)))
+    cleared = save_model(build_delta(0.25, position_ids=0 * POSITION_IDS))
+    submit_alone(cluster, cleared, options, base=1, allow_unchanged=True).expect_success()
+    # The result of this round is a delta, which sites add to every tensor.
+    submit_alone(
+        cluster, cleared, {"optimizer": "none", "updates": "deltas", "base": 1}, base=1
+    ).expect_success()
