@@ -5,7 +5,7 @@ import os
 import select
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from unittest.mock import patch
 
@@ -164,6 +164,47 @@ def test_loop_continues_after_a_recovery_that_loses_its_round(tmp_path):
             next(iter(loop))
             loop.submit()
     assert [receipt["round"] for receipt in loop.receipts] == [round]
+
+
+def test_unchanged_update_is_raised_and_its_round_takes_the_next(cluster, operator, base, tmp_path):
+    round = operator.open_round(base=base, **OPTIONS)["round"]
+    with shardfold.SiteLoop(
+        cluster.connect_site(1), build_vector(), state_directory=tmp_path, last_round=round
+    ) as loop:
+        with pytest.raises(shardfold.UnchangedUpdateError, match="allow_unchanged=True"):
+            for _ in loop:
+                loop.submit()
+        assert [path.name for path in tmp_path.glob("*/*")] == ["lock"]
+        for _ in loop:
+            loop.model += NEW_DELTA
+            loop.submit()
+    assert [receipt["round"] for receipt in loop.receipts] == [round]
+    assert set(operator.fetch_arrays(round)[1]["vector"]) == {NEW_DELTA}
+
+
+def test_restart_discards_saved_unchanged_updates(cluster, base, tmp_path):
+    with (
+        suppress(InterruptedError),
+        shardfold.SiteLoop(cluster.connect_site(1), build_vector(), state_directory=tmp_path) as loop,
+    ):
+        for _ in range(2):
+            next(iter(loop))
+            loop.submit()
+        raise InterruptedError
+    assert len(list(tmp_path.glob("*/*.json"))) == 2
+    assert commit_after_restart(cluster, base, tmp_path) == {NEW_DELTA}
+
+
+@pytest.mark.parametrize("allow_unchanged", [False, True])
+def test_end_of_the_block_reports_an_unchanged_update(cluster, operator, base, allow_unchanged):
+    round = operator.open_round(base=base, **OPTIONS)["round"]
+    with (
+        nullcontext() if allow_unchanged else pytest.raises(shardfold.UnchangedUpdateError),
+        shardfold.SiteLoop(cluster.connect_site(1), build_vector(), allow_unchanged=allow_unchanged) as loop,
+    ):
+        next(iter(loop))
+        loop.submit()
+    assert [receipt["round"] for receipt in loop.receipts] == [round] * allow_unchanged
 
 
 @pytest.mark.parametrize("has_restart", [False, True])
