@@ -56,7 +56,7 @@ impl Simulation {
     pub(crate) fn check_outliers(&mut self, previous: &Round) {
         let (state, id) = (&self.control.state, previous.shape.round);
         let round = state.get_round(id).expect("the round was live before the entry");
-        let Some(Constant(ratio)) = state.get_round_limits(round).max_norm_ratio else { return };
+        let Some(Constant(ratio)) = state.get_round_limits(previous).max_norm_ratio else { return };
         let offers: Vec<_> = (round.members.iter())
             .filter_map(|(&site, member)| Some((site, member.offer, member.offer.statistics?.norm.0)))
             .collect();

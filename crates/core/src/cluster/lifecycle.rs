@@ -242,7 +242,7 @@ impl ClusterState {
         round.apply_automatic_transitions(now_ms);
         if was_live && !round.is_live() {
             round.ended_at_ms = Some(now_ms);
-            (round.member_changes, round.offer_delays_ms) = Default::default();
+            (round.member_changes, round.offer_delays_ms, round.update_rules.limits) = Default::default();
             self.finish_round(id);
         }
         result

@@ -29,7 +29,7 @@ pub struct UpdateRules {
     pub stale_bases: Vec<RoundId>,
     /// The base of each member that declared one of `stale_bases` or, from feature version 5 on, any in a round without a base.
     pub(super) stale_members: BTreeMap<SiteId, RoundId>,
-    /// `None` in a publish, and in a round that opened below feature version 7.
+    /// `None` in a publish, in a round that has ended, and in one that opened below feature version 7.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) limits: Option<RoundLimits>,
     /// The median norm in the commit that this round continues, if that took the same kind of update.
