@@ -1,0 +1,60 @@
+# Where a period's time goes
+
+The main job is 1,800 sites x 120 GB on 128 aggregators: 216 TB in each direction. No test machine moves that. These runs are
+[`production-rate`](../docs/benchmarking.md#reference-workloads), which has all 1,800 sites with their faults, and 2 of the 128 aggregators at their true byte rates.
+They are at a fifth and at 31% of the full length, because a run on the idle machine had to end within 15 minutes. More machines of the kind
+that was available would not have come closer: their links are tunnels, far below 23 Gbit/s.
+
+```sh
+shardfold bench --workload production-rate --seed 9127 --timeline 15s                                                # large disk
+shardfold bench --workload production-rate --seed 9127 --timeline 25s --update-size 576MB --disk-limit 14746MB       # small disk
+```
+
+The small disk is in the proportion of 48 GB at full length. The machine has 32 AMD EPYC cores: 8 for the aggregators and 24 for the sites. Traffic is on
+loopback without delay, the sites are synthetic, and both aggregators share one disk. Every result equals the sequential reference.
+
+## The data path of 0.6.0, at b95b2e3
+
+The limit is the fastest site's download plus all healthy sites' uploads over the total ingress of 5.8 GB/s, uncompressed.
+Apart from the first two rows, each column is the median one of three runs, which alternated between the columns.
+
+| | Large disk | Small disk |
+|---|---|---|
+| Period, three runs | 223.7, **245.6**, 256.5 s | 518.5, **539.3**, 541.6 s |
+| In production | 18.2, **20.0**, 20.9 minutes | 28.1, **29.2**, 29.4 minutes |
+| The limit | 122.9 s, 10.0 minutes in production | 184.4 s, the same |
+| Over the limit | 2.00 | 2.93 |
+| **Seconds until 50%, 90%, 99% and all of the sites have** | | |
+| Downloaded | 52, 90, 96, 97 | 76, 131, 140, 141 |
+| Trained for 0 s, hashed and offered | 58, 96, 105, 108 | 85, 140, 153, 158 |
+| Sent their first byte | 119, 192, 195, 195 | 118, 313, 422, 422 |
+| Sent their last byte | 198, 243, 245, 245 | 365, 524, 538, 538 |
+| Been accepted | 198, 244, 246, 246 | 365, 525, 539, 539 |
+| The tail, from 90% accepted to the commit | 2 s | 15 s |
+| **The aggregators' time up to the 90%** | | |
+| Receiving new bytes near their peak rate | 44% | 23% |
+| Receiving resends | 10% | 21% |
+| Waiting for the disk | **36%** | 1% |
+| Waiting for sites that hold credit | 1% | **48%** |
+| Waiting for memory or credit | 0% | 0% |
+| With nothing to add, at the start | 10% | 6% |
+| **Use over the whole period** | | |
+| The aggregators' 8 cores; the sites' 24 | 71%; 47% | 51%; 31% |
+| The ingress, before compression | 54% | 44% |
+| Aggregator CPU-seconds for each accepted GB | 2.05 | 2.16 |
+| Bytes sent; written, for each accepted byte | 1.13; 0.106 | 1.35; 0.067 |
+
+The waits are those of `round explain`, which each aggregator assigns at each tick. They are the means of the timeline's rows. Computing overlaps all of them.
+
+**Why the last were last.** Nobody was slow. The last site of each upload phase is among the highest 65 IDs in all six runs, whatever its uplink (21 to 62 MB/s),
+because the sum runs in ID order and acceptance comes in steps of about 127 sites. That step also makes the tail from 90% look short. The true tail is the last 15 to 30 s
+with the large disk, in which the ingress falls to 1.4 to 4.2 GB/s. In the last 15 s, resends and waits for the last dropouts take 41 to 90% of the aggregators' time.
+
+**What follows.**
+
+1. The aggregators mostly wait, so coordination comes before CPU time. With the large disk they wait for it at only 0.2 to 0.4 GB/s of writes, which are summaries.
+   The fastest run had a faster disk in its second half (0.5 GB/s), and there the cores were 93% busy at 5.4 GB/s. So the CPU is the next limit, just below the link.
+2. With the small disk, the ingress swings between 0.8 and 4.3 GB/s with a period of 50 to 100 s, while the cores and the disk are idle. Few sites may send, so each dropout stops all.
+3. The first 25 s of 246 are lost at the start. The first site offers after 8 s, and the ingress is still empty at 15 s.
+
+A wrong guess was that only a run of full length shows the small disk's cost. That run took 29.1 minutes, and this one scales to 29.2 in a third of the time.
