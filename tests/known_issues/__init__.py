@@ -1,1 +1,1 @@
-"""Expected failures: one test for each open bug in the section "Known issues" of README.md."""
+"""Expected failures: one test for each open bug in docs/known-issues.md."""

@@ -1,0 +1,17 @@
+"""The README's example, as a user pastes it."""
+
+import os
+import re
+import subprocess
+
+from tests.support.command import BINARY, REPOSITORY_DIRECTORY
+
+
+def test_example_prints_the_weighted_mean(tmp_path):
+    blocks = re.findall(r"```sh\n(.*?)```", (REPOSITORY_DIRECTORY / "README.md").read_text(), re.DOTALL)
+    [example] = [block for block in blocks if "local start" in block]
+    environment = os.environ | {"PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
+    script = f"trap 'shardfold local stop cluster >&2' ERR\n{example}"
+    result = subprocess.run(["bash", "-ec", script], cwd=tmp_path, env=environment, capture_output=True, text=True)
+    assert result.returncode == 0, result
+    assert result.stdout.split()[-1] == "1.5"
