@@ -111,7 +111,9 @@ def test_update_kinds_outliers_and_limits():
     values = {site: np.full(4, value, np.float32) for site, value in enumerate([1, 1, 1, 1, 1e6], 1)}
     with shardfold.LocalCluster(values[1], values, aggregators=2, coordinators=1) as cluster:
         operator, client = cluster.connect_operator(), cluster.connect_site(5)
-        shardfold.run_command("settings", "set", max_norm_ratio="none", profile=cluster.operator_profile)
+        with pytest.raises(shardfold.ShardfoldError, match="max_norm_ratio is 1"):
+            operator.set_max_norm_ratio(1)
+        operator.set_max_norm_ratio(None)
         for set_limit in (operator.set_max_norm, operator.set_max_magnitude):
             set_limit(np.float32(10))
             round = operator.open_round(updates="deltas")["round"]

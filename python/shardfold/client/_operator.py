@@ -189,8 +189,12 @@ class Operator(Client):
         self._call("set_max_weight", site=site, max_weight=max_weight)
 
     def set_max_norm(self, limit: float | None) -> None:
-        """Refuses each offer whose L2 norm is above `limit`. None removes the limit."""
+        """Refuses each offer whose L2 norm is above `limit`, from the next round. None removes the limit."""
         self._call("set_update_limit", statistic="norm", limit=limit and float(limit))
+
+    def set_max_norm_ratio(self, ratio: float | None) -> None:
+        """Drops each update above `ratio` times the median norm, from the next round. None disables it."""
+        self._call("change_settings", values=[{"max_norm_ratio": ratio and float(ratio)}])
 
     def set_max_magnitude(self, limit: float | None) -> None:
         """Refuses each offer with a value whose magnitude is above `limit`. None removes the limit."""
