@@ -12,6 +12,8 @@ def test_example_prints_the_weighted_mean(tmp_path):
     [example] = [block for block in blocks if "local start" in block]
     environment = os.environ | {"PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
     script = f"trap 'shardfold local stop cluster >&2' ERR\n{example}"
-    result = subprocess.run(["bash", "-ec", script], cwd=tmp_path, env=environment, capture_output=True, text=True)
+    result = subprocess.run(
+        ["bash", "-ec", script], cwd=tmp_path, env=environment, capture_output=True, text=True
+    )
     assert result.returncode == 0, result
     assert result.stdout.split()[-1] == "1.5"
