@@ -305,6 +305,8 @@ def test_two_old_disks_and_a_coordinator_that_missed_a_change_do_not_resume(
     cluster.run_command("site", "revoke", 1).expect_success()
     cluster.kill_nodes("aggregator-1")
     restore(cluster, snapshots)
+    # The kernel would otherwise deliver the revocation from the send buffer of the killed leader.
+    cluster.network.reset_connections(cluster.get_listen_ports(survivor))
     cluster.network.heal_partitions()
     cluster.start_nodes("aggregator-0")
     expect_no_answer(cluster)

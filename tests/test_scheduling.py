@@ -30,7 +30,7 @@ with reservation as cores:
 
 def start_stages(directory, script):
     prologue = f"set -euo pipefail; cd {directory}; source {REPOSITORY_DIRECTORY}/.ci/stages.sh"
-    return Process(["bash", "-c", f"{prologue}\n{script}\nfinish_stages"])
+    return Process(["env", "--default-signal=INT", "bash", "-c", f"{prologue}\n{script}\nfinish_stages"])
 
 
 def has_exited(pid_path):
