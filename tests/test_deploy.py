@@ -7,6 +7,7 @@ import subprocess
 import tomllib
 from pathlib import Path
 
+import psutil
 import pytest
 
 from tests.support.cluster import Cluster
@@ -76,6 +77,16 @@ def test_stop_ignores_a_reused_process_id(cluster):
         stopped = run_shardfold("local", "stop", cluster.directory).expect_success()["stopped"]
         assert "aggregator-0" not in stopped
         assert unrelated.poll() is None
+
+
+def test_harness_ignores_a_process_id_that_a_thread_has_reused(cluster):
+    """A signal to a thread's ID reaches its whole process."""
+    cluster.kill_nodes("aggregator-0")
+    pid = cluster.get_pid("aggregator-1")
+    thread_id = min(thread.id for thread in psutil.Process(pid).threads() if thread.id != pid)
+    (cluster.directory / "nodes/aggregator-0/pid").write_text(str(thread_id))
+    cluster.kill_nodes("aggregator-0")
+    assert (cluster.get_pid("aggregator-0"), cluster.get_pid("aggregator-1")) == (None, pid)
 
 
 def test_concurrent_starts_launch_one_process(cluster):

@@ -16,6 +16,9 @@ from tests.support.command import BINARY, DEFAULT_TIMEOUT_SECONDS, Process, Resu
 from tests.support.network import Direction, Network
 from tests.support.resources import list_sockets
 
+# The flag in /proc/PID/stat.
+PF_EXITING = 0x4
+
 
 def format_options(options: Mapping[str, object]) -> list[str]:
     """Turns `{"min_sites": 2}` into `["--min-sites", "2"]`. Omits None, and joins collections by commas."""
@@ -185,19 +188,26 @@ class Cluster:
     def get_pid(self, node: str) -> int | None:
         """Returns the process ID of `node`, or None if it is not running."""
         with contextlib.suppress(FileNotFoundError, ProcessLookupError, ValueError):
-            pid = int((self.directory / "nodes" / node / "pid").read_text())
-            # An exiting process has no command line but still holds its files. One that has reused
-            # the ID has another command line.
-            command_line = Path(f"/proc/{pid}/cmdline").read_text()
-            if not _has_exited(pid) and (not command_line or str(self.directory) in command_line):
+            pid = int(self._get_pid_path(node).read_text())
+            # An exiting process can still hold its port and its data directory.
+            if self._is_node_process(node, pid) or _is_exiting(pid):
                 return pid
         return None
+
+    def _get_pid_path(self, node: str) -> Path:
+        return self.directory / "nodes" / node / "pid"
+
+    def _is_node_process(self, node: str, pid: int) -> bool:
+        """A node's standard input is its `pid` file. Any process or thread can reuse a dead node's ID."""
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+            return self._get_pid_path(node).samefile(f"/proc/{pid}/fd/0")
+        return False
 
     def get_listen_ports(self, node: str) -> list[int]:
         return [socket.local_port for socket in list_sockets(self.get_pid(node)) if socket.is_listening]
 
     def signal_node(self, node: str, signal_number: int) -> None:
-        if pid := self.get_pid(node):
+        if (pid := self.get_pid(node)) and self._is_node_process(node, pid):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal_number)
 
@@ -236,6 +246,11 @@ class Cluster:
 
     def cut_off(self, node: str, direction: Direction = "both") -> None:
         self.network.cut_off(node, self.get_listen_ports(node), direction)
+
+
+def _is_exiting(pid: int) -> bool:
+    flags = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[6])
+    return bool(flags & PF_EXITING) and not _has_exited(pid)
 
 
 def _has_exited(pid: int) -> bool:
