@@ -9,7 +9,7 @@ from tests.support.disk_errors import DiskErrors
 from tests.support.disks import flip_bit
 from tests.support.recovery import wait_for_warning
 from tests.support.workload import Workload
-from tests.test_readable_copies import NODE, list_round_files, start_cluster_with_round
+from tests.test_readable_copies import NODE, get_node_state, list_round_files, start_cluster_with_round
 
 HEADER_OFFSET, CONTENT_OFFSET = 0, 4096
 
@@ -77,6 +77,34 @@ def test_damaged_last_copy_keeps_its_space_until_its_round_is_deleted(start_clus
     cluster.run_command("round", "delete", 1).expect_success()
     wait_until(lambda: not path.exists(), "deletion of the damaged file")
     wait_until(lambda: get_available_bytes() > initial_bytes + file_bytes / 2, "free space")
+
+
+@pytest.mark.parametrize("is_cold", [False, True], ids=["hot", "cold"])
+def test_aggregator_with_a_quarantined_last_copy_is_neither_removed_nor_drained(
+    start_cluster, workload, is_cold
+):
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold, aggregators=2)
+    errors = DiskErrors(cluster, NODE)
+    cluster.wipe_disk("aggregator-1")
+    errors.corrupt_reads(list_round_files(cluster, NODE)[0])
+    restart_node(cluster)
+    wait_for_quarantine(cluster)
+    cluster.start_nodes("aggregator-1")
+    cluster.run_command("node", "add", cluster.directory).expect_success()
+
+    def wait_for_repairs():
+        wait_until(lambda: cluster.get_status()["under_replicated_slice_count"] == 1, "repairs")
+        wait_for_warning(cluster, f"damaged files are kept on {NODE}")
+
+    wait_for_repairs()
+    cluster.run_command("node", "remove", NODE).expect_error(EXIT_REFUSED, "last copy")
+    cluster.run_command("node", "drain", NODE).expect_success()
+    wait_for_repairs()
+    assert get_node_state(cluster, NODE) == "draining"
+    errors.clear_errors()
+    cluster.run_command("node", "drain", NODE, "--wait").expect_success()
+    cluster.run_command("node", "remove", NODE).expect_success()
+    workload.check_output(cluster.fetch_round(1))
 
 
 @pytest.mark.parametrize(

@@ -17,7 +17,7 @@ pub(in crate::leader) enum Finding {
     Unreadable,
     /// An under-replicated slice has a source.
     Repairable,
-    /// The aggregator holds an under-replicated slice.
+    /// The aggregator holds an under-replicated slice, or has quarantined a file of it.
     RequiredCopy(AggregatorIndex),
     LastCopy(AggregatorIndex),
 }
@@ -79,8 +79,11 @@ fn check_round(manifest: &Acceptance, aggregators: &Aggregators) -> BTreeSet<Fin
     let (mut findings, mut slice_count) = (BTreeSet::new(), 0);
     for (key, digest) in iterate_digests(manifest).filter(|&(key, digest)| !aggregators.is_replicated(key, digest)) {
         slice_count += 1;
+        let keepers = aggregators.iterate_entries().filter(|(_, entry)| entry.has_quarantined(key));
+        let keepers = Vec::from_iter(keepers.map(|(index, _)| index));
+        findings.extend(keepers.iter().copied().map(Finding::RequiredCopy));
         match aggregators.iterate_readable_holders(key, digest).collect::<Vec<_>>()[..] {
-            [] => _ = findings.insert(Finding::Unreadable),
+            [] => findings.extend(keepers.into_iter().map(Finding::LastCopy).chain([Finding::Unreadable])),
             [holder] => _ = findings.insert(Finding::LastCopy(holder)),
             _ => {}
         }
