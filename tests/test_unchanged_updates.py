@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
 
-from tests.support.command import EXIT_REFUSED, EXIT_USAGE
+from tests.support.command import EXIT_REFUSED, EXIT_USAGE, wait_until
 from tests.support.reference import BFLOAT16, assert_same_tensors, generate_vector
 
 SUM_OF_DELTAS = {"optimizer": "sgd", "updates": "deltas", "momentum": 0, "learning_rate": 1}
@@ -20,6 +20,11 @@ def build_model(seed, dtype=np.float32):
         "d_step_count": np.array(7),
         "e_bias": generate_vector([seed, 2], 5).astype(dtype),
     }
+
+
+def load_as_bfloat16(path):
+    tensors = load_file(path)
+    return {name: tensors[name].astype(tensor.dtype) for name, tensor in build_model(0, BFLOAT16).items()}
 
 
 @pytest.fixture
@@ -87,11 +92,24 @@ def test_round_without_base_compares_with_the_latest_commit(publish_model, save_
 def test_one_changed_bit_is_accepted(publish_model, save_model, output_dtype, name):
     cluster = publish_model(build_model(0, BFLOAT16), output_dtype=output_dtype)
     mean = cluster.run_round({site: save_model(build_model(site, BFLOAT16)) for site in (1, 2)})
-    fetched = load_file(cluster.fetch_round(mean, ".safetensors", site=1))
-    model = {name: fetched[name].astype(tensor.dtype) for name, tensor in build_model(0, BFLOAT16).items()}
+    model = load_as_bfloat16(cluster.fetch_round(mean, ".safetensors", site=1))
     expect_unchanged(submit_alone(cluster, save_model(model)))
     model[name].view(np.uint16)[-1] ^= 1
     submit_alone(cluster, save_model(model)).expect_success()
+
+
+def test_rounding_of_a_resumed_float32_download_is_refused(publish_model, save_model):
+    cluster = publish_model(build_model(0, BFLOAT16), output_dtype="f32", slices=16)
+    cluster.run_round({site: save_model(build_model(site, BFLOAT16)) for site in (1, 2)})
+    path = cluster.get_output_path(".safetensors")
+    fetch = cluster.start_command("fetch", path, site=1, max_rate="300kB/s", progress_interval="50ms")
+    wait_until(
+        lambda: any(line.get("bytes_received", 0) > 1_500_000 for line in fetch.get_lines()), "progress"
+    )
+    fetch.kill()
+    resumed = cluster.run_command("fetch", path, site=1).expect_success()
+    assert 0 < resumed["bytes_received"] < resumed["result_bytes"]
+    expect_unchanged(submit_alone(cluster, save_model(load_as_bfloat16(path))))
 
 
 def test_changed_counters_are_no_training(publish_model, save_model):

@@ -10,4 +10,4 @@
 
 **Cost.** A correct site whose copied tensors include one of zeros downloads up to 16 MiB or two slices for each delta.
 
-**Open.** A differenced counter is accepted, as is a tensor whose base is zero in those slices.
+**Open.** A differenced counter is accepted, as is a tensor whose base is zero in those slices. `test_differenced_counter_is_refused` is the expected failure.

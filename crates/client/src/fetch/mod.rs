@@ -63,6 +63,8 @@ struct FetchPlan {
     reference: Option<Arc<dyn RangeSource>>,
     /// Those of `slices` that the reference already has.
     current_slices: Vec<SliceIndex>,
+    /// Receives the staged slices of an interrupted download while they are verified.
+    resumed_sink: Option<Arc<dyn RangeSink>>,
 }
 
 /// A committed round.
@@ -196,7 +198,9 @@ impl Client {
                 self.release_download(result.round, result.reader, None).await;
                 return Ok(false);
             }
-            let download = |sink| self.download_slices(result, plan, sink, Some(staged.clone()), options);
+            let download = |sink, resumed_sink| {
+                self.download_slices(result, FetchPlan { resumed_sink, ..plan }, sink, Some(staged.clone()), options)
+            };
             self.record_value_digests(result, staged.clone(), download).await.map(|()| true)
         };
         let is_written = writing.await;
@@ -227,7 +231,8 @@ impl Client {
     ) -> Result<()> {
         self.select_model(result.round).check_reference(options.reference.as_ref()).await?;
         let plan = self.plan_fetch(result, options, None).await?;
-        self.record_value_digests(result, sink, |sink| self.download_slices(result, plan, sink, None, options)).await?;
+        self.record_value_digests(result, sink, |sink, _| self.download_slices(result, plan, sink, None, options))
+            .await?;
         options.progress.set_phase(Phase::Finished);
         Ok(())
     }
@@ -239,7 +244,13 @@ impl Client {
         slices: Vec<SliceIndex>,
         sink: Arc<dyn RangeSink>,
     ) -> Result<()> {
-        let plan = FetchPlan { geometry: result.geometry.clone(), slices, reference: None, current_slices: Vec::new() };
+        let plan = FetchPlan {
+            geometry: result.geometry.clone(),
+            slices,
+            reference: None,
+            current_slices: Vec::new(),
+            resumed_sink: None,
+        };
         self.download_slices(result, plan, sink, None, &FetchOptions::default()).await
     }
 
@@ -307,7 +318,7 @@ impl Client {
                 current_slices.extend(self.run_pinned(result, copy.find_current_slices(group)).await?);
             }
         }
-        Ok(FetchPlan { geometry, slices, reference, current_slices })
+        Ok(FetchPlan { geometry, slices, reference, current_slices, resumed_sink: None })
     }
 
     async fn download_slices(
@@ -318,7 +329,7 @@ impl Client {
         staged: Option<Arc<StagedOutput>>,
         options: &FetchOptions,
     ) -> Result<()> {
-        let FetchPlan { geometry, mut slices, reference, current_slices } = plan;
+        let FetchPlan { geometry, mut slices, reference, current_slices, resumed_sink } = plan;
         let (download, mut report) = (&result.download, None);
         let downloading = async {
             let open_copy = |source| LocalCopy { source, geometry: &geometry, download };
@@ -331,8 +342,9 @@ impl Client {
             }
             if let Some(staged) = staged.clone() {
                 let resumable = Vec::from_iter(staged.resumable_slices.iter().copied());
-                intact_slices
-                    .extend(self.run_pinned(result, open_copy(staged).find_intact_slices(&resumable, None)).await?);
+                intact_slices.extend(
+                    self.run_pinned(result, open_copy(staged).find_intact_slices(&resumable, resumed_sink)).await?,
+                );
             }
             slices.retain(|slice| !intact_slices.contains(slice));
             options.progress.set_phase(Phase::Transferring);

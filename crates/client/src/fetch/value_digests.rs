@@ -31,9 +31,14 @@ struct Record {
     digests: ValueDigests,
 }
 
-/// Hashes the ranges of `slices` on their way to `sink`.
-pub(super) struct HashingSink {
+/// Passes each range to `sink`, and then to `hasher`.
+struct HashingSink {
     sink: Arc<dyn RangeSink>,
+    hasher: Arc<ValueHasher>,
+}
+
+/// Hashes the ranges of `slices`, and stores no bytes.
+struct ValueHasher {
     hasher: SliceHasher,
     /// In ascending order.
     slices: Vec<SliceIndex>,
@@ -64,6 +69,16 @@ fn compute_result_id(download: &Download) -> Digest {
 impl RangeSink for HashingSink {
     fn write_range(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.sink.write_range(offset, bytes)?;
+        self.hasher.write_range(offset, bytes)
+    }
+
+    fn is_blocking(&self) -> bool {
+        self.sink.is_blocking()
+    }
+}
+
+impl RangeSink for ValueHasher {
+    fn write_range(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let geometry = &self.hasher.geometry;
         let is_before = |index| geometry.get_output_range(geometry.get_slice_lanes(SliceIndex(index))).end <= offset;
         let slice = SliceIndex(find_partition_point(geometry.slice_count, is_before));
@@ -75,10 +90,6 @@ impl RangeSink for HashingSink {
         }
         Ok(())
     }
-
-    fn is_blocking(&self) -> bool {
-        self.sink.is_blocking()
-    }
 }
 
 impl Client {
@@ -87,21 +98,21 @@ impl Client {
         CacheFile::locate(self.profile_id, &format!("values-{}.json", self.get_rank()))
     }
 
-    /// Runs `download`, which writes `result` to the sink that it gets, and records the digests if it succeeds.
+    /// Runs `download`, which writes `result` to its first sink, and records the digests if it succeeds. Its second sink
+    /// takes the slices that `sink` has from an interrupted download.
     pub(super) async fn record_value_digests<Work: Future<Output = Result<()>>>(
         &self,
         result: &RoundResult,
         sink: Arc<dyn RangeSink>,
-        download: impl FnOnce(Arc<dyn RangeSink>) -> Work,
+        download: impl FnOnce(Arc<dyn RangeSink>, Option<Arc<dyn RangeSink>>) -> Work,
     ) -> Result<()> {
         let geometry = build_base_geometry(&result.model.vector, result.download.kind);
         let slices: Vec<_> = geometry.iterate_slices().filter(|&slice| needs_value_digest(&geometry, slice)).collect();
         let file = self.locate_value_record().filter(|_| !slices.is_empty() && !self.get_identity().is_operator());
-        let Some(file) = file else { return download(sink).await };
-        let sink =
-            Arc::new(HashingSink { sink, hasher: SliceHasher::new(geometry), slices, digests: Mutex::default() });
-        download(sink.clone()).await?;
-        let digests = std::mem::take(&mut *sink.digests.lock());
+        let Some(file) = file else { return download(sink, None).await };
+        let hasher = Arc::new(ValueHasher { hasher: SliceHasher::new(geometry), slices, digests: Mutex::default() });
+        download(Arc::new(HashingSink { sink, hasher: hasher.clone() }), Some(hasher.clone())).await?;
+        let digests = std::mem::take(&mut *hasher.digests.lock());
         let record = Record { result_id: compute_result_id(&result.download), digests };
         if let Err(error) = run_blocking(move || Ok(file.store_value(&record))).await? {
             tracing::debug!("cannot record the value digests of round {}: {error}", result.round);
