@@ -9,6 +9,7 @@ from safetensors.numpy import load_file, save_file
 
 from tests.support.cluster import Cluster
 from tests.support.command import EXIT_USAGE
+from tests.support.models import save_models
 from tests.support.reference import BFLOAT16, assert_same_tensors
 
 # The tensors of one layer that are not floats of 16 or 32 bits, and the others that encode its weight.
@@ -52,6 +53,34 @@ def test_cluster_is_refused_with_copied_codes_and_averaged_scales(tmp_path, form
             result = cluster.spawn(*arguments).wait_for_exit()
         error = result.expect_error(EXIT_USAGE, "--copy", *(f'"layer.{name}"' for name in scales))
         assert not any(f'"{name}"' in error["message"] for name in AVERAGED_NAMES)
+
+
+@pytest.mark.parametrize(
+    ("scale_name", "copied_name"),
+    [
+        ("encoder/layer_norm/scale", "tokenizer/table"),
+        ("logit_scale", "rng_state"),
+        ("attention.scale", "attention.causal_mask"),
+        ("embeddings.scale", "embeddings.position_ids"),
+    ],
+)
+def test_trained_scale_beside_a_copied_buffer_is_averaged(start_cluster, tmp_path, scale_name, copied_name):
+    def build_tensors(value):
+        return {scale_name: np.full(8, value, np.float32), copied_name: np.ones(8, np.uint32)}
+
+    paths = save_models(tmp_path, {site: build_tensors(2 * site) for site in (1, 2)})
+    cluster = start_cluster(paths[1], paths, copy=copied_name, coordinators=1, aggregators=2)
+    result_path = cluster.fetch_round(cluster.run_round(paths), ".safetensors")
+    assert_same_tensors(load_file(result_path), build_tensors(3))
+
+
+def test_scale_is_refused_in_names_with_slashes(tmp_path):
+    tensors = {"dense/kernel/qvalue": np.ones(8, np.int8), "dense/kernel/scale": np.ones(1, np.float32)}
+    save_file(tensors | {"norm/scale": np.ones(8, np.float32)}, path := tmp_path / "model.safetensors")
+    with closing(Cluster(tmp_path / "cluster")) as cluster:
+        arguments = ["local", "start", cluster.directory, "--like", path, "--sites", 1, "--copy", "*qvalue"]
+        error = cluster.spawn(*arguments).wait_for_exit().expect_error(EXIT_USAGE, '"dense/kernel/scale"')
+    assert "norm/scale" not in error["message"]
 
 
 def test_publish_copies_scales_with_their_codes_or_freezes_the_codes(start_cluster, tmp_path):
