@@ -257,6 +257,14 @@ def test_norm_limit_is_fixed_when_a_round_opens(cluster, workload):
     assert get_refusal(workload, cluster, 1, round_number) == "value_limit"
 
 
+def test_magnitude_limit_applies_to_the_live_round(cluster, workload):
+    round_number = cluster.open_round()
+    cluster.run_command("settings", "set", max_magnitude=1e-3).expect_success()
+    assert get_refusal(workload, cluster, 1, round_number) == "value_limit"
+    cluster.run_command("settings", "set", max_magnitude="none").expect_success()
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+
+
 @pytest.mark.parametrize("is_open", [False, True], ids=["closed", "open"])
 def test_norm_limit_that_is_set_during_the_uploads_keeps_earlier_offers(cluster, workload, is_open):
     round_number = cluster.open_round(pass_size=1)
