@@ -129,3 +129,15 @@ def test_later_pickle_is_refused_under_any_name(tmp_path, name, options):
         path.write_bytes(pickle.dumps(weights))
         expect_refusal()
         assert client.submit(tmp_path / "model.safetensors", round)["round"] == round
+
+
+@pytest.mark.xfail(reason="N289: only the size decides", raises=pytest.fail.Exception, strict=True)
+def test_later_save_of_one_small_tensor_is_refused(tmp_path):
+    weights = build_module("actor").state_dict()
+    save_file(weights, tmp_path / "model.safetensors")
+    os.utime(tmp_path / "model.safetensors", (1, 1))
+    save_archive({"actor.0.bias": weights["actor.0.bias"] + 1}, tmp_path, "head")
+    with shardfold.LocalCluster(weights, [1], coordinators=1, aggregators=2) as cluster:
+        round = cluster.connect_operator().open_round(min_sites=1)["round"]
+        with pytest.raises(shardfold.InvalidInputError, match=r"head\.pt is newer"):
+            cluster.connect_site(1).submit(tmp_path, round)

@@ -118,13 +118,18 @@ impl TensorSet {
 
     /// Returns the names of the other tensors that the set's metadata ties to one for which `is_selected` holds, or that are
     /// a language model's copies of such an embedding. Any other equal matrix can be a separate one that is not trained yet.
-    pub(super) fn list_tied_names(&self, is_selected: impl Fn(&str) -> bool) -> Result<HashSet<&String>> {
+    pub(super) fn list_tied_names(
+        &self,
+        is_selected: impl Fn(&str) -> bool,
+        vocabulary_size: Option<u64>,
+    ) -> Result<HashSet<&String>> {
         let (selected, others): (Vec<_>, Vec<_>) =
             self.tensors.iter().partition(|tensor| is_selected(&tensor.spec.name));
         let (candidates, mut names) = (self.index_matrices(&selected, &others)?, HashSet::new());
         for tensor in others {
             let is_alias = |(alias, stored): (&String, &String)| *stored == tensor.spec.name && is_selected(alias);
-            let is_embedding = TIED_EMBEDDING_SUFFIXES.iter().any(|suffix| tensor.spec.name.ends_with(suffix));
+            let is_embedding = TIED_EMBEDDING_SUFFIXES.iter().any(|suffix| tensor.spec.name.ends_with(suffix))
+                || vocabulary_size.is_some_and(|size| tensor.spec.shape.first() == Some(&size));
             if self.metadata.iter().any(is_alias) || is_embedding && self.is_duplicate(tensor, &candidates)? {
                 names.insert(&tensor.spec.name);
             }

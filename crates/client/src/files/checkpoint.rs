@@ -4,6 +4,7 @@
 //! transformers, PEFT and diffusers make. journal/checkpoint-directories.md lists what each library leaves behind.
 
 mod later_saves;
+mod resumption;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
@@ -12,7 +13,7 @@ use std::path::{Path, PathBuf};
 use shardfold_core::error::{Error, Result};
 use shardfold_core::layout::Layout;
 
-use super::experts::{FUSABLE_MODEL_TYPES, find_separate_expert, fuse_experts};
+pub(super) use self::resumption::select_fused_layout;
 use super::formats::parse_index;
 use super::tensor_set::{read_index, read_index_bytes, read_tensor_entries};
 use super::{build_file_error, format_list};
@@ -213,15 +214,17 @@ impl CheckpointDirectory {
         }
     }
 
-    pub fn has_unlisted_shards(&self) -> bool {
+    /// Returns whether the index lacks a shard, or a trainer would resume without the listed ones.
+    pub fn has_ignored_shards(&self) -> bool {
         self.select_checkpoint().is_ok_and(|checkpoint| {
             let listed_names: BTreeSet<_> = checkpoint.weight_map.values().collect();
-            checkpoint.shard_names.iter().any(|name| !listed_names.contains(name))
+            checkpoint.shard_names.iter().any(|name| !listed_names.contains(name) || self.requires_single_file())
         })
     }
 
     /// Returns the stem of the checkpoint that a result of `layout` replaces, and the names for the result.
     pub fn select_output(&self, layout: &Layout) -> Result<(String, OutputNames)> {
+        self.check_engine_state()?;
         let is_adapter = is_adapter(layout.tensors.iter().map(|tensor| &tensor.name));
         let absent = Checkpoint::default();
         let (stem, current) = match self.find_replaced(layout)? {
@@ -240,7 +243,8 @@ impl CheckpointDirectory {
         }
         let has_own_shards = current.is_sharded() && !current.has_tagged_index();
         // PEFT loads no index. For the others, an index is the form after which any kind of save leaves one checkpoint.
-        let names = if stem == PEFT_STEM || (current.single_name.is_some() && !has_own_shards) {
+        let is_single = stem == PEFT_STEM || self.requires_single_file();
+        let names = if is_single || (current.single_name.is_some() && !has_own_shards) {
             OutputNames::Single(format!("{stem}.safetensors"))
         } else {
             OutputNames::Sharded {
@@ -249,7 +253,7 @@ impl CheckpointDirectory {
             }
         };
         let (OutputNames::Single(entry_name) | OutputNames::Sharded { index_name: entry_name, .. }) = &names;
-        if let Some(name) = self.read_config()["transformers_weights"].as_str()
+        if let Some(name) = read_config(&self.path)["transformers_weights"].as_str()
             && self.path.join(name) != self.path.join(entry_name)
             && stem != PEFT_STEM
         {
@@ -347,7 +351,7 @@ impl CheckpointDirectory {
 
     /// Returns whether `config.json` makes transformers load `checkpoint`.
     fn is_configured(&self, checkpoint: &Checkpoint) -> bool {
-        let configured_path = self.read_config()["transformers_weights"].as_str().map(|name| self.path.join(name));
+        let configured_path = read_config(&self.path)["transformers_weights"].as_str().map(|name| self.path.join(name));
         configured_path == checkpoint.get_entry_name().map(|name| self.path.join(name))
     }
 
@@ -361,45 +365,11 @@ impl CheckpointDirectory {
         build_file_error(&self.path, cause)
     }
 
-    /// Returns `layout` with fused experts if the directory is a checkpoint of Trainer, which resumes without separate ones
-    /// and only logs a warning. Returns `None` if `layout` is written as it is.
-    pub fn select_fused_layout(&self, layout: &Layout) -> Result<Option<Layout>> {
-        let Some(name) = find_separate_expert(layout).filter(|_| self.file_names.contains("trainer_state.json")) else {
-            return Ok(None);
-        };
-        // Experts are fused from version 5 on, except by a repository's own code.
-        let config = self.read_config();
-        let version = config["transformers_version"].as_str().unwrap_or_default();
-        let major_version = version.split('.').next().and_then(|text| text.parse::<u32>().ok());
-        if major_version < Some(5) || config.get("auto_map").is_some() {
-            return Ok(None);
-        }
-        if FUSABLE_MODEL_TYPES.contains(&config["model_type"].as_str().unwrap_or_default())
-            && let Some(fused) = fuse_experts(layout)
-        {
-            return Ok(Some(fused));
-        }
-        let cause = format!(
-            "Trainer would resume from it without the separate experts of the cluster's model, such as {name:?}; fetch \
-             into another directory and call from_pretrained, or have the operator publish the output of \
-             model.save_pretrained(DIR, save_original_format=False) with --new-layout"
-        );
-        Err(build_file_error(&self.path, cause))
-    }
-
-    /// Returns null without a valid `config.json`.
-    fn read_config(&self) -> serde_json::Value {
-        let text = std::fs::read_to_string(self.path.join("config.json")).unwrap_or_default();
-        // Python writes these words for floats that are not finite.
-        let parse_python_json = |_| serde_json::from_str(&text.replace("Infinity", "0").replace("NaN", "0"));
-        serde_json::from_str(&text).or_else(parse_python_json).unwrap_or_default()
-    }
-
     /// Returns the stem for a directory that has no checkpoint yet.
     fn infer_stem(&self, is_adapter: bool) -> &'static str {
         if is_adapter || self.file_names.contains(PEFT_CONFIG_NAME) {
             PEFT_STEM
-        } else if self.read_config().get("_diffusers_version").is_some() {
+        } else if read_config(&self.path).get("_diffusers_version").is_some() {
             DIFFUSERS_STEM
         } else {
             TRANSFORMERS_STEM
@@ -438,6 +408,14 @@ impl CheckpointDirectory {
         }
         build_file_error(&self.path, cause)
     }
+}
+
+/// Returns null without a valid `config.json` in `directory`.
+pub(super) fn read_config(directory: &Path) -> serde_json::Value {
+    let text = std::fs::read_to_string(directory.join("config.json")).unwrap_or_default();
+    // Python writes these words for floats that are not finite.
+    let parse_python_json = |_| serde_json::from_str(&text.replace("Infinity", "0").replace("NaN", "0"));
+    serde_json::from_str(&text).or_else(parse_python_json).unwrap_or_default()
 }
 
 /// Returns the names of the tensors in a file that `fetch` may replace, or `None` if it has no safetensors header.

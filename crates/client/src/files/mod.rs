@@ -51,11 +51,11 @@ pub(crate) fn check_latest_save(path: &Path) -> Result<()> {
     checkpoint::CheckpointDirectory::scan(path)?.check_later_saves()
 }
 
-/// Returns whether a fetch must replace the output `path` even if it has the result's values, to delete the shards that its
-/// index does not list, or to fuse the experts of `layout`.
+/// Returns whether a fetch must replace the output `path` even if it has the result's values, to delete shards that are
+/// not loaded, or to fuse the experts of `layout`.
 pub(crate) fn needs_replacement(path: &Path, layout: &Layout) -> bool {
-    checkpoint::CheckpointDirectory::scan(path)
-        .is_ok_and(|directory| directory.has_unlisted_shards() || directory.select_fused_layout(layout) != Ok(None))
+    checkpoint::CheckpointDirectory::scan(path).is_ok_and(|directory| directory.has_ignored_shards())
+        || checkpoint::select_fused_layout(path, layout) != Ok(None)
 }
 
 pub(crate) fn is_flat_file(path: &Path) -> bool {

@@ -9,7 +9,9 @@ use shardfold_core::ids::RoundId;
 use shardfold_core::layout::{Layout, TensorSpec};
 
 use super::build_file_error;
-use super::checkpoint::{CheckpointDirectory, OutputNames, check_overriding_index, format_shard_name};
+use super::checkpoint::{
+    CheckpointDirectory, OutputNames, check_overriding_index, format_shard_name, select_fused_layout,
+};
 use super::experts::split_extents;
 use super::extents::{ExtentMap, Location};
 use super::formats::{self, ParseResult};
@@ -43,13 +45,15 @@ impl OutputPlan {
         let extension = get_extension(path);
         let has_trailing_slash = path.as_os_str().as_encoded_bytes().ends_with(b"/");
         let is_file_name = !has_trailing_slash && matches!(extension.as_str(), "safetensors" | "npy" | "f32");
+        let fused_layout = select_fused_layout(path, layout)?;
+        let written = fused_layout.as_ref().unwrap_or(layout);
         let planned = if path.as_os_str() == "-" {
             Err("cannot write to standard output, because slices arrive in any order; name a file".into())
         } else if is_file_name && path.exists() && !path.is_file() {
             Err("it is not a regular file".into())
         } else if is_file_name && extension == "safetensors" {
             check_overriding_index(path)?;
-            plan.add_safetensors("output".into(), &layout.tensors, layout)
+            plan.add_safetensors("output".into(), &written.tensors, written)
         } else if is_file_name {
             plan.add_flat_vector(&extension, layout)
         } else if !(extension.is_empty() || has_trailing_slash || path.is_dir()) {
@@ -60,23 +64,20 @@ impl OutputPlan {
         } else if path.exists() && !path.is_dir() {
             Err("it is not a directory, and its name does not end in .safetensors, .npy or .f32".into())
         } else {
-            let directory = CheckpointDirectory::scan(path)?;
-            let (stem, names) = directory.select_output(layout)?;
-            let fused_layout = directory.select_fused_layout(layout)?;
-            let written = fused_layout.as_ref().unwrap_or(layout);
+            let (stem, names) = CheckpointDirectory::scan(path)?.select_output(layout)?;
             plan.checkpoint_stem = Some(stem.clone());
-            let planned = match names {
+            match names {
                 OutputNames::Single(name) => plan.add_safetensors(name, &written.tensors, written),
                 OutputNames::Sharded { index_name, listed_names } => {
                     plan.add_shards(written, round, &stem, index_name, &listed_names)
                 }
-            };
-            if let (Ok(()), Some(fused)) = (&planned, &fused_layout) {
-                plan.extents = split_extents(layout, fused, &plan.extents);
             }
-            planned
         };
-        planned.map(|()| plan).map_err(|cause| build_file_error(path, cause))
+        planned.map_err(|cause| build_file_error(path, cause))?;
+        if let Some(fused) = &fused_layout {
+            plan.extents = split_extents(layout, fused, &plan.extents);
+        }
+        Ok(plan)
     }
 
     /// Stores wider dtypes first, as the safetensors library does, so that every tensor is aligned.

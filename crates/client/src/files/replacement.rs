@@ -7,7 +7,7 @@ use shardfold_core::error::Result;
 use shardfold_core::layout::Layout;
 
 use super::binding::is_unsaved_buffer;
-use super::checkpoint::{CheckpointDirectory, find_common_name, read_replaced_names};
+use super::checkpoint::{CheckpointDirectory, find_common_name, read_config, read_replaced_names};
 use super::experts::{convert_to_stored_layout, find_separate_expert, fuse_experts};
 use super::{FLAT_TENSOR_NAME, TensorSet, build_file_error, format_list, is_flat_file};
 
@@ -42,7 +42,7 @@ fn check_local_tensors(path: &Path, layout: &Layout) -> Result<()> {
     if !local_names.is_empty()
         && let Ok(tensors) = TensorSet::open(path)
     {
-        let tied_names = tensors.list_tied_names(is_replaced)?;
+        let tied_names = tensors.list_tied_names(is_replaced, read_config(path)["vocab_size"].as_u64())?;
         local_names.retain(|name| !tied_names.contains(name));
     }
     if local_names.is_empty() {
