@@ -18,4 +18,7 @@ nodes. It took the evaluated arrays for the result if a wrapper did both. The ru
 
 **Cost.** One more publish after such an evaluation, which usually replaces that of the next round.
 
-**Still open.** A wrapper that has nodes evaluate other arrays, and calls neither the strategy's `start` nor its `aggregate_evaluate`. The strategy gets no later call.
+A wrapper may call neither the strategy's `start` nor its `aggregate_evaluate`. The strategy then publishes as [the grid returns the last reply](N285-wrapper-without-evaluation.md)
+(`test_result_is_the_latest_round_if_a_wrapper_aggregates_its_evaluation_itself`).
+
+**Still open.** Such a wrapper whose last evaluation ends without the reply of a node. The strategy gets no later call.

@@ -430,7 +430,6 @@ def test_changed_result_is_the_latest_round_if_other_arrays_are_evaluated(
     assert cluster.connect_site(1).fetch_arrays()[1]["student"].flat[0] == 3
 
 
-@pytest.mark.xfail(reason="N195: no call follows the last evaluation", raises=AssertionError, strict=True)
 def test_result_is_the_latest_round_if_a_wrapper_aggregates_its_evaluation_itself(cluster):
     class OwnEvaluation:
         def configure_evaluate(self, server_round, arrays, config, grid):

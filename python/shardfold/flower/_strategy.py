@@ -114,13 +114,16 @@ class ShardfoldFedAvg(FedAvg):
         self._privacy: MeanPrivacy | None = None
         # The run, while the latest round may have other arrays that a wrapper evaluates.
         self._evaluated_run: RunSettings | None = None
+        self._evaluation_cleanup = ExitStack()
+        # Set while another strategy's `start` runs, which may call no later method of this one.
+        self._wrapper_grid: Grid | None = None
 
     def start(self, *arguments: Any, **options: Any) -> Result:
         """Runs `FedAvg.start`. `timeout` is each round's cutoff, and its deadline is twice that.
 
         Empty `initial_arrays` continue from the cluster's latest committed round.
         """
-        with self._round_cleanup:
+        with self._evaluation_cleanup, self._round_cleanup:
             result = super().start(*arguments, **options)
             self._publish_result(result.arrays, is_final=True)
             return result
@@ -204,6 +207,26 @@ class ShardfoldFedAvg(FedAvg):
             if self._base and privacy.are_messages_changed and privacy.is_mean(self._base_arrays):
                 self._waiting_operator.hide_round(self._base)
                 raise build_message_error()
+
+    def _observe_evaluation(self, grid: Grid) -> None:
+        """Checks the next messages on `grid`, and publishes the run's result after their replies."""
+
+        def check_messages(messages: list[Message]) -> None:
+            self._check_messages([message for message in messages if RECORD_KEY in message.content])
+            finish_when_replied({message.metadata.dst_node_id for message in messages})
+
+        def finish_when_replied(pending_nodes: set[int]) -> None:
+            if not pending_nodes and not (run := inspect_callers()).is_in_method:
+                self._evaluated_run = self._evaluated_run if run.arrays is None else run
+                self._finish_evaluation()
+
+        self._evaluation_cleanup.enter_context(observe_grid(grid, check_messages, finish_when_replied))
+
+    def _finish_evaluation(self) -> None:
+        self._evaluation_cleanup.close()
+        run, self._evaluated_run = self._evaluated_run, None
+        if run:
+            self._publish_result(run.arrays, run.is_last_round)
 
     def _is_wrapped(self, run: RunSettings) -> bool:
         """Returns whether any code but Flower's loop and this package's handles the arrays of a run."""
@@ -320,8 +343,10 @@ class ShardfoldFedAvg(FedAvg):
         """Publishes `arrays` unless the cluster has them, and opens a round for the sampled nodes' sites."""
         if server_round == 1:
             self._base = self._privacy = None
+        self._evaluation_cleanup.close()
         self._finish_round(arrays)
         run = inspect_callers()
+        self._wrapper_grid = None if run.adds_noise or run.outer_strategy in (None, self) else grid
         if run.adds_noise and not self.fetch_results:
             raise build_argument_error("fetch_results=False leaves the wrapper no mean to add noise to")
         self._adds_noise = run.adds_noise
@@ -434,6 +459,8 @@ class ShardfoldFedAvg(FedAvg):
         self._set_base(view["round"], arrays)
         if self._privacy:
             self._privacy.mean_data = collect_data(arrays)
+        if self._wrapper_grid is not None:
+            self._observe_evaluation(self._wrapper_grid)
         accepted_sites = set(view["accepted"])
         contents = [
             reply.content
@@ -446,6 +473,7 @@ class ShardfoldFedAvg(FedAvg):
         self, server_round: int, arrays: ArrayRecord, config: ConfigRecord, grid: Grid
     ) -> Iterable[Message]:
         """Tells the sampled nodes which round to fetch."""
+        self._evaluation_cleanup.close()
         self._finish_round(arrays)
         run = inspect_callers()
         run = run._replace(arrays=arrays) if run.arrays is None else run
@@ -462,11 +490,11 @@ class ShardfoldFedAvg(FedAvg):
                 return []
             for message in messages:
                 message.content[RECORD_KEY] = settings
+            if self._is_wrapped(run):
+                self._observe_evaluation(grid)
         return messages
 
     def aggregate_evaluate(self, server_round: int, replies: Iterable[Message]) -> MetricRecord | None:
         """Makes the global model the latest round again, if the nodes have evaluated other arrays."""
-        run, self._evaluated_run = self._evaluated_run, None
-        if run:
-            self._publish_result(run.arrays, run.is_last_round)
+        self._finish_evaluation()
         return super().aggregate_evaluate(server_round, replies)

@@ -34,11 +34,13 @@ class RunSettings(NamedTuple):
     """The global arrays of that `start`, whatever a wrapper passes on."""
     is_last_round: bool
     """False if that is unknown."""
+    is_in_method: bool = False
+    """Whether that `start` is in a method of its strategy, and not exchanging the messages of one."""
 
 
 def inspect_callers() -> RunSettings:
     """Raises `InvalidInputError` under a wrapper that needs the sites' updates in the ServerApp."""
-    adds_noise, start_locals = False, None
+    adds_noise, start_locals, callee_name = False, None, ""
     for frame, _ in traceback.walk_stack(inspect.currentframe()):
         caller = frame.f_locals.get("self")
         if isinstance(caller, SERVER_SIDE_CLIPPING):
@@ -49,9 +51,13 @@ def inspect_callers() -> RunSettings:
         adds_noise |= isinstance(caller, CLIENT_SIDE_CLIPPING)
         if start_locals is None and frame.f_code is strategy.Strategy.start.__code__:
             start_locals = frame.f_locals
+        elif start_locals is None:
+            callee_name = frame.f_code.co_name
     if start_locals is None:
         return RunSettings(DEFAULT_TIMEOUT_SECONDS, adds_noise, None, None, False)
     is_last_round = start_locals.get("current_round") == start_locals["num_rounds"]
+    outer_strategy, arrays = start_locals["self"], start_locals.get("arrays")
+    is_in_method = callee_name != "send_and_receive"
     return RunSettings(
-        start_locals["timeout"], adds_noise, start_locals["self"], start_locals.get("arrays"), is_last_round
+        start_locals["timeout"], adds_noise, outer_strategy, arrays, is_last_round, is_in_method
     )

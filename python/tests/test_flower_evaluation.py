@@ -1,0 +1,72 @@
+"""What sites can read under Flower wrappers that skip or change the strategy's evaluation."""
+
+import pytest
+from test_flower_strategy import (
+    DelegatingStrategy,
+    NoChange,
+    NoisyArgument,
+    NoisyResult,
+    ReadingGrid,
+    build_ones,
+    build_record,
+    build_wrapper,
+    cluster,  # noqa: F401
+    shift_record,
+)
+
+import shardfold
+from shardfold.flower import ShardfoldFedAvg
+
+
+def fetch_latest_value(cluster):  # noqa: F811
+    return cluster.connect_site(1).fetch_arrays()[1]["student"].flat[0]
+
+
+@pytest.mark.parametrize("base", [ShardfoldFedAvg, DelegatingStrategy])
+def test_wrapper_that_replaces_the_mean_in_evaluation_messages_is_refused(cluster, base):  # noqa: F811
+    class NoisyEvaluation(NoisyArgument):
+        def configure_evaluate(self, server_round, arrays, config, grid):
+            messages = super().configure_evaluate(server_round, arrays, config, grid)
+            for message in messages:
+                message.content["arrays"] = shift_record(arrays, 0.25)
+            return messages
+
+    strategy, grid = (
+        build_wrapper(NoisyEvaluation, base, cluster, fraction_evaluate=1.0),
+        ReadingGrid(cluster),
+    )
+    with pytest.raises(shardfold.InvalidInputError, match=r"replaces arrays.*expose_means=True"):
+        grid.run_and_read(strategy)
+    grid.read_rounds()
+    assert grid.values == {1.25}
+
+
+@pytest.mark.parametrize(("mixin", "expected"), [(NoChange, {1, 2, 3}), (NoisyResult, {1, 2.25, 3.5})])
+def test_result_is_published_if_a_wrapper_configures_no_evaluation(cluster, mixin, expected):  # noqa: F811
+    class NoEvaluation(mixin):
+        def aggregate_train(self, server_round, replies):
+            result = super().aggregate_train(server_round, replies)
+            self.grid.push_messages([])  # Its own exchange is not the evaluation.
+            return result
+
+        def configure_evaluate(self, *_arguments):
+            return []
+
+        def aggregate_evaluate(self, *_arguments):
+            return None
+
+    strategy = build_wrapper(NoEvaluation, DelegatingStrategy, cluster)
+    strategy.grid = ReadingGrid(cluster)
+    assert strategy.grid.run_and_read(strategy) == expected
+    assert fetch_latest_value(cluster) == max(expected)
+    assert "push_messages" not in vars(strategy.grid)
+
+
+@pytest.mark.xfail(reason="N286: nothing shows that `start` will stop", raises=AssertionError, strict=True)
+def test_result_is_published_if_a_wrapper_stops_early_without_an_evaluation(cluster):  # noqa: F811
+    strategy, arrays = (
+        build_wrapper(NoChange, DelegatingStrategy, cluster),
+        build_record(build_ones("student")),
+    )
+    strategy.start(ReadingGrid(cluster), arrays, 2, should_stop=lambda *_arguments: True)
+    assert fetch_latest_value(cluster) == 2
