@@ -154,12 +154,12 @@ class TrainingCheck:
             and not sample.matches(self._loaded.get(name, sample))
         }
         parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
-        states = [
-            state for state in select_evenly(list(optimizer.state.values())) if isinstance(state, Mapping)
-        ]
+        # PyTorch's optimizers keep no master weights in their state, and ASGD's has a copy of each result.
+        is_builtin = type(optimizer).__module__.startswith("torch.optim.")
+        states = [] if is_builtin else select_evenly(list(optimizer.state.values()))
         for tensor in chain(
             select_evenly([item for item in parameters if identify_storage(item) not in self._storages]),
-            *(state.values() for state in states),
+            *(state.values() for state in states if isinstance(state, Mapping)),
         ):
             if (sample := sample_tensor(tensor)) and len(sample.values) >= MIN_MASTER_VALUE_COUNT:
                 self._stale_copies += [
