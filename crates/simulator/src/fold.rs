@@ -15,6 +15,7 @@ use shardfold_core::protocol::assignment::RoundAssignment;
 use crate::Simulation;
 use crate::disk::{Buffer, StoredSum, compute_content_digest};
 use crate::events::{Process, SECOND};
+use crate::values::Distribution;
 
 const DISK_FAILURE_DURATION: u64 = 3 * SECOND;
 const COARSE_TICK_FACTOR: u64 = 2;
@@ -70,12 +71,34 @@ impl Simulation {
         fold.engine.handle_disk_space(self.config.disk_bytes);
     }
 
+    /// Returns a summary's encoded size over its simulated one. Simulated blocks have too few lanes to compress,
+    /// so the factors are the measurements of journal/summary-space.md.
+    fn get_summary_scale(&self) -> f64 {
+        match self.workload.as_ref().map(|workload| workload.distribution) {
+            Some(Distribution::Weights) => 0.6,
+            Some(Distribution::Deltas) => 0.8,
+            Some(Distribution::Noise | Distribution::WideNoise) | None => 1.0,
+        }
+    }
+
+    /// An unsealed sum has its whole file allocated.
+    fn measure_log_capacity(&self, index: usize) -> u64 {
+        let aggregator = &self.aggregators[index];
+        let Some(Fold { engine, outputs, .. }) = &aggregator.memory.fold else { return 0 };
+        let unsealed = outputs.keys().map(|task| engine.get_geometry().count_sum_bytes(task.key));
+        let sum_bytes: u64 = unsealed.chain(aggregator.disk.sums.values().map(|sum| sum.bytes.len() as u64)).sum();
+        let summary_bytes = self.config.disk_bytes.saturating_sub(sum_bytes + engine.get_spool_bytes());
+        ((summary_bytes as f64 / self.get_summary_scale()) as u64).saturating_add(engine.get_spool_bytes())
+    }
+
     pub(crate) fn run_fold_timer(&mut self, index: usize) {
         let now = self.get_engine_time();
+        let log_capacity_bytes = self.measure_log_capacity(index);
         let memory = &mut self.aggregators[index].memory;
         let ingress_bytes = std::mem::take(&mut memory.ingress_bytes);
         let is_cpu_saturated = memory.load.is_cpu_saturated(self.events.now);
-        let load = Load { ingress_bytes, link_rate: 0.0, is_cpu_saturated, is_cpu_busy: is_cpu_saturated };
+        let load =
+            Load { ingress_bytes, link_rate: 0.0, is_cpu_saturated, is_cpu_busy: is_cpu_saturated, log_capacity_bytes };
         if let Some(fold) = &mut memory.fold {
             fold.engine.handle_tick(now, load);
             self.run_engine(index);
@@ -152,10 +175,11 @@ impl Simulation {
             Action::VerifySum(_) => {
                 self.schedule_disk_operation(index, 0, move |simulation| simulation.scrub_sums(index))
             }
-            Action::WriteLog { address, buffers, reservation } => {
+            Action::WriteLog { address, buffers, has_summaries, reservation } => {
                 let file = fold.log_files.entry(address.file).or_default().clone();
-                let byte_count = buffers.iter().map(|(_, buffer)| buffer.get_bytes().len()).sum();
-                self.schedule_write(index, byte_count, move |simulation| {
+                let byte_count: usize = buffers.iter().map(|(_, buffer)| buffer.get_bytes().len()).sum();
+                let scale = if has_summaries { self.get_summary_scale() } else { 1.0 };
+                self.schedule_write(index, (byte_count as f64 * scale).round() as usize, move |simulation| {
                     let is_written = !simulation.draw_fault(simulation.config.disk_error_probability);
                     for (offset, buffer) in buffers.into_iter().filter(|_| is_written) {
                         file.borrow_mut().insert(address.offset + offset as u32, buffer.get_bytes().to_vec());
@@ -190,7 +214,8 @@ impl Simulation {
         for source in job.iterate_sources() {
             let Source::Stored(location, length) = source else { continue };
             self.statistics.spool_read_count += u64::from(!is_rebase && matches!(location, Location::Log(_)));
-            lengths.push(*length);
+            let scale = if is_rebase && matches!(location, Location::Log(_)) { self.get_summary_scale() } else { 1.0 };
+            lengths.push((*length as f64 * scale).round() as usize);
             if let Some(buffer) = self.draw_read_result(index, self.find_stored_bytes(index, location, *length)) {
                 *source = Source::Loaded(buffer);
             }

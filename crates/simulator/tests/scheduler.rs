@@ -232,3 +232,20 @@ fn limit_resends_at_production_ratios_on_a_noisy_ingress() {
     assert!(prediction.round_seconds.is_some_and(|seconds| seconds < 216.0), "{prediction:?}");
     assert!(prediction.sent_bytes_per_accepted_byte < 1.5, "{prediction:?}");
 }
+
+/// The disk holds 36 sums, and the round's 15 checkpoints with their replicas would reserve most of it.
+#[test]
+fn keep_summaries_in_the_space_that_later_checkpoints_have_reserved() {
+    let mut scenario = build_scenario(SpoolPolicy::Adaptive, 5_000_000, |_, _| {});
+    let build_site = |index: usize| {
+        let fault = (index % 100 == 50).then(|| build_dropout(0.05 + 0.9 * scatter_index(index / 100)));
+        SitePlan { uplink: Some(400_000), fault, ..build_plan(index) }
+    };
+    scenario.sites = (0..1800).map(build_site).collect();
+    scenario.hardware.disk_bytes = 36 * UPDATE_BYTES / 4;
+    (scenario.hardware.limits.upload_connection_limit, scenario.max_seconds) = (2000, 2000.0);
+
+    let prediction = predict_round(&scenario);
+    let ratio = prediction.round_seconds.expect("the round commits") / (INGRESS_SECONDS * 1782.0 / 256.0);
+    assert!(ratio < 1.45 && prediction.sent_bytes_per_accepted_byte < 1.3, "ratio={ratio} {prediction:?}");
+}

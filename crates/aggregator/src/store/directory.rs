@@ -156,6 +156,10 @@ impl DataDirectory {
         self.limit_bytes.saturating_sub(self.cold.get_used_bytes() + self.metadata_bytes.load(Ordering::Relaxed))
     }
 
+    pub fn get_charged_bytes(&self) -> u64 {
+        self.charged_bytes.load(Ordering::Relaxed)
+    }
+
     pub fn get_work_bytes(&self) -> u64 {
         self.work_bytes.load(Ordering::Relaxed)
     }

@@ -107,6 +107,10 @@ impl WorkFile {
         &self.path
     }
 
+    pub fn get_used_bytes(&self) -> u64 {
+        self.used_bytes.load(Ordering::Relaxed)
+    }
+
     /// Call it before the file grows.
     pub fn reserve_bytes(&self, byte_count: u64) -> io::Result<()> {
         self.charge.reserve_bytes(&self.directory, byte_count)?;

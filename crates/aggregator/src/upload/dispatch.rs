@@ -12,7 +12,6 @@ use shardfold_core::protocol::data::UploadCommand;
 use tokio::time::MissedTickBehavior;
 
 use super::loading::ReadBatch;
-use super::log_file::LogFile;
 use super::planted_bugs;
 use super::state::LiveRound;
 use crate::budget::DISK_CHUNK_BYTES;
@@ -66,10 +65,15 @@ pub async fn run_ticks(node: Arc<Node>) {
         let ingress_bytes = node.uploads.ingress_bytes.swap(0, Ordering::Relaxed);
         let link_rate = node.downloads.estimate_capacity();
         let threads = &node.uploads.threads;
-        let load =
-            Load { ingress_bytes, link_rate, is_cpu_saturated: threads.is_saturated(), is_cpu_busy: threads.is_busy() };
+        let (is_cpu_saturated, is_cpu_busy) = (threads.is_saturated(), threads.is_busy());
         let current = update_state(&node, |state| {
-            let fold = &mut state.round.as_mut()?.fold;
+            let LiveRound { fold, log_files, disk_filled_at, .. } = state.round.as_mut()?;
+            let capacity_bytes = if disk_filled_at.is_some() { 0 } else { state.usage.disk_capacity_bytes };
+            // Spares leave twice the headroom that summaries do, so they never make the log refuse one.
+            // After the last pass, the optimizer's step may need all of the space.
+            let free_bytes = first_needed_site.map_or(u64::MAX, |_| 2 * fold.count_required_disk_bytes());
+            let log_capacity_bytes = log_files.fit_capacity(&node.directory, capacity_bytes, free_bytes);
+            let load = Load { ingress_bytes, link_rate, is_cpu_saturated, is_cpu_busy, log_capacity_bytes };
             fold.handle_tick(node.uploads.get_time(), load);
             fold.find_first_needed_site()
         });
@@ -124,10 +128,10 @@ fn start_action(node: &Arc<Node>, round: &mut LiveRound, index: &mut SumIndex, a
                 let _ = node.scrub_requests.send(stored);
             }
         }
-        Action::WriteLog { address, buffers, reservation } => {
+        Action::WriteLog { address, buffers, reservation, .. } => {
             start_log_write(node.clone(), round, address, buffers, reservation)
         }
-        Action::DiscardLogFile(file) => drop(round.log_files.remove(&file)),
+        Action::DiscardLogFile(file) => round.log_files.discard_file(file),
     }
 }
 
@@ -186,8 +190,7 @@ fn start_log_write(
     buffers: Vec<(usize, Block)>,
     reservation: Reservation,
 ) {
-    let create_file = || Arc::new(LogFile::new(&node.directory, address.file));
-    let file = round.log_files.entry(address.file).or_insert_with(create_file).clone();
+    let file = round.log_files.open_file(&node.directory, address.file);
     let (round, pool) = (round.fold.get_round(), node.uploads.extent_pool.clone());
     spawn_action(node, |node| async move {
         let write_extent =

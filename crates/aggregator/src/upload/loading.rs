@@ -45,7 +45,7 @@ fn locate_source(location: &Location, block_bytes: usize) -> (FileId, u64) {
 impl SourceFile {
     fn find_file(id: FileId, round: &LiveRound, index: &SumIndex) -> Option<Self> {
         match id {
-            FileId::Log(file) => round.log_files.get(&file).cloned().map(Self::Log),
+            FileId::Log(file) => round.log_files.find_file(file).map(Self::Log),
             FileId::Sum(key, task) => {
                 let unsealed = task.and_then(|task| round.writers.get(&task)).map(|writer| writer.file.clone());
                 unsealed.map(Self::Unsealed).or_else(|| index.get_sum(&key).cloned().map(Self::Sealed))

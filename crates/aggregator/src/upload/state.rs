@@ -20,7 +20,7 @@ use shardfold_core::slice_memory::RoundSize;
 use shardfold_transport::{CpuGovernor, RateLimiter};
 use tokio::sync::{Semaphore, mpsc};
 
-use super::log_file::LogFile;
+use super::log_file::LogFiles;
 use super::reference::UploadReference;
 use super::threads::UploadThreads;
 use crate::budget::{Budget, DISK_CHUNK_BYTES, reduce_limits};
@@ -64,7 +64,7 @@ pub struct LiveRound {
     /// How often a verification has found each sum intact that the fold could not read.
     pub failed_read_counts: HashMap<SumKey, u32>,
     pub writers: HashMap<TaskId, Arc<TaskWriter>>,
-    pub log_files: HashMap<u32, Arc<LogFile>>,
+    pub log_files: LogFiles,
     /// When a sum first found no space. From then on, the fold keeps only what the next checkpoint needs.
     pub disk_filled_at: Option<Instant>,
 }
@@ -183,7 +183,7 @@ impl Uploads {
                 stall_counts: HashMap::new(),
                 failed_read_counts: HashMap::new(),
                 writers: HashMap::new(),
-                log_files: HashMap::new(),
+                log_files: LogFiles::default(),
                 disk_filled_at: None,
             }
         };

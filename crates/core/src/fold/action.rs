@@ -21,7 +21,7 @@ pub struct RowAddress {
     pub block: u32,
 }
 
-/// Each buffer in the log starts at a multiple of a quarter block. A round uses no address twice.
+/// Each buffer in the log starts at a multiple of 4 KiB, or of a quarter block if that is less. A round uses no address twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LogAddress {
     pub file: u32,
@@ -75,6 +75,7 @@ pub enum Action<B> {
     WriteLog {
         address: LogAddress,
         buffers: Vec<(usize, B)>,
+        has_summaries: bool,
         reservation: Reservation,
     },
     DiscardLogFile(u32),

@@ -3,11 +3,11 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::Context;
-use super::action::{Action, LogAddress};
+use super::action::Action;
 use super::estimate::Estimates;
 use super::intake::Intake;
 use super::job::FoldJob;
-use super::log::LogKey;
+use super::log::SummaryEntry;
 use super::memory::{ROW_BLOCK_COUNT, SUMMARY_BLOCK_COUNT};
 use super::rows::Row;
 use super::scheduler::Grants;
@@ -83,14 +83,14 @@ impl Admission {
         intake: &Intake<B>,
         index: usize,
         row: Row,
-    ) -> Result<Option<LogAddress>, WaitReason> {
+    ) -> Result<Option<SummaryEntry>, WaitReason> {
         let (stream, is_written) = (&intake.streams[index], |address| context.log.is_written(address));
         if let Some((_, inputs)) = stream.get_complete_row().filter(|(first_row, _)| *first_row == row) {
             let mut addresses = inputs.filter_map(|input| input.get_log_address());
             return check_condition(addresses.all(is_written), WaitReason::LogWrite).map(|()| None);
         }
-        let address = context.log.find_entry(LogKey::Summaries(stream.id), row).ok_or(WaitReason::Pending)?;
-        check_condition(is_written(address), WaitReason::LogWrite).map(|()| Some(address))
+        let entry = context.log.find_summary(stream.id, row).ok_or(WaitReason::Pending)?;
+        check_condition(is_written(entry.address), WaitReason::LogWrite).map(|()| Some(entry))
     }
 
     fn start_sum_row<B: Clone>(
@@ -123,18 +123,18 @@ impl Admission {
         let (mut steps, mut masked_fraction) = (VecDeque::new(), 0.0);
         for (index, summary) in segments.zip(summaries) {
             let segment = context.chain.segments[index].clone();
-            if let Some(address) = summary {
+            if let Some(entry) = summary {
                 // Each masked lane is tracked through the later summaries of its step.
                 match steps.back_mut() {
                     Some(Step::Rebase(run))
                         if masked_fraction < MAX_PENDING_LANE_FRACTION
                             && SUMMARY_BLOCK_COUNT * (run.len() + 1) <= context.memory.step_block_count =>
                     {
-                        run.push((segment, address))
+                        run.push((segment, entry))
                     }
                     _ => {
                         masked_fraction = 0.0;
-                        steps.push_back(Step::Rebase(vec![(segment, address)]));
+                        steps.push_back(Step::Rebase(vec![(segment, entry)]));
                     }
                 }
                 masked_fraction += sums.mask_model.predict_fraction(&context.chain.segments[index]);

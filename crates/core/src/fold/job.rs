@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::action::{Location, LogAddress, RowAddress, TaskId};
 use super::estimate::{RowEstimate, compute_crossing_fraction, sample_lanes};
+use super::log::compute_page_bytes;
 use super::memory::Reservation;
 use super::passes::Segment;
 use super::rows::Row;
@@ -15,7 +16,7 @@ use crate::arithmetic::{InvalidLane, Weighting, add_updates, validate_update, wr
 use crate::digest::{Digest, SliceChecksum, hash_block};
 use crate::geometry::{Geometry, get_length};
 use crate::ids::SiteId;
-use crate::rebase::{MaskedSummary, rebase_summaries, summarize_inputs};
+use crate::rebase::{MaskedSummary, decode_summary, encode_summary, rebase_summaries, summarize_inputs};
 
 /// See `summarize_inputs`.
 type UpstreamEstimator<'a> = dyn FnMut(usize, &[f32], &[f32], &mut [f32]) + 'a;
@@ -83,8 +84,8 @@ pub struct FoldJob<B> {
 pub(super) enum Operation<B> {
     /// Adds the job's inputs.
     Add(Segment),
-    /// The sources are each summary's words and exponents.
-    Rebase(Vec<(Segment, [Source<B>; 2])>),
+    /// Each summary has the sources of its `Summary::buffers`.
+    Rebase(Vec<(Segment, Vec<Source<B>>)>),
     AddLanes(Segment, MaskedSummary, Vec<(Vec<u8>, Weighting)>, #[expect(dead_code)] Arc<LaneRequest>),
     Divide {
         total_weight: u64,
@@ -103,9 +104,9 @@ pub struct FoldOutcome<B> {
 
 #[derive(Debug)]
 pub(super) struct Summary<B> {
-    /// The words and the exponents, with their lengths.
-    pub buffers: [(B, usize); 2],
-    /// Of both buffers and of the inputs.
+    /// The encoded summary if it fits in one block, or else the words and the exponents. Each has its length.
+    pub buffers: Vec<(B, usize)>,
+    /// Of the words, the exponents and the inputs.
     pub checksum: SliceChecksum,
     /// Of the inputs whose offers have a content proof.
     pub content_hashes: Vec<(SiteId, Digest)>,
@@ -154,6 +155,31 @@ pub(super) enum Failure {
     Upstream,
     /// The output cannot be stored.
     Disk,
+}
+
+fn copy_to_buffer<B: BlockBuffer>(bytes: &[u8], allocate: impl Fn(usize) -> B) -> B {
+    let mut buffer = allocate(bytes.len());
+    buffer.get_bytes_mut().copy_from_slice(bytes);
+    buffer
+}
+
+/// Returns the words and the exponents, unless a source is unreadable or malformed. It holds two buffers at most.
+fn load_summary<B: BlockBuffer>(
+    sources: Vec<Source<B>>,
+    lane_count: usize,
+    allocate: impl Fn(usize) -> B,
+) -> Option<[B; 2]> {
+    let (mut words, mut exponents);
+    match &sources[..] {
+        [Source::Loaded(words), Source::Loaded(exponents)] => return Some([words.clone(), exponents.clone()]),
+        [Source::Loaded(encoded)] => {
+            (words, exponents) = (allocate(4 * lane_count), vec![0; lane_count]);
+            decode_summary(encoded.get_bytes(), bytemuck::cast_slice_mut(words.get_bytes_mut()), &mut exponents)?;
+        }
+        _ => return None,
+    }
+    drop(sources);
+    Some([words, copy_to_buffer(&exponents, allocate)])
 }
 
 impl<B: BlockBuffer> Source<B> {
@@ -302,6 +328,13 @@ impl<B: BlockBuffer> FoldJob<B> {
         let content_hashes = (self.inputs.iter().zip(input_digests))
             .filter_map(|(input, digests)| Some((input.site, digests.content_hash?)))
             .collect();
+        let mut encoded = encode_summary(bytemuck::cast_slice_mut(words), exponents);
+        let mut buffers = Vec::from(buffers);
+        if encoded.len() <= 4 * lane_count {
+            encoded.resize(encoded.len().next_multiple_of(compute_page_bytes(geometry)), 0);
+            buffers.clear();
+            buffers.push((copy_to_buffer(&encoded, allocate), encoded.len()));
+        }
         Ok(Summary { buffers, checksum, content_hashes, masked_fraction })
     }
 
@@ -368,8 +401,12 @@ impl<B: BlockBuffer> FoldJob<B> {
             }
             Operation::Rebase(sources) => {
                 let (mut summaries, mut checksums) = (Vec::new(), Vec::new());
-                for (segment, [words, exponents]) in &sources {
-                    let (words, exponents) = words.get_bytes().zip(exponents.get_bytes()).ok_or(Failure::Summary)?;
+                let loaded = sources
+                    .into_iter()
+                    .map(|(segment, sources)| Some((segment, load_summary(sources, get_length(&lanes), &allocate)?)));
+                let loaded: Vec<_> = loaded.collect::<Option<_>>().ok_or(Failure::Summary)?;
+                for (segment, [words, exponents]) in &loaded {
+                    let (words, exponents) = (words.get_bytes(), exponents.get_bytes());
                     summaries.push((bytemuck::cast_slice(words), exponents, segment.sites.len()));
                     checksums.push((segment.clone(), self.compute_summary_checksum(words, exponents)));
                 }

@@ -1,6 +1,6 @@
 //! The index and the write queue of the spool: one append-only log of inputs and summaries.
 //!
-//! A *page* is a quarter block, and a *position* counts pages from the start of the first file. A file is deleted with
+//! Each buffer starts on a *page*, and a *position* counts pages from the start of the first file. A file is deleted with
 //! its last entry, so it holds entries that become garbage together: the inputs, or the summaries, of one checkpoint's sites.
 //! The log is a cache: losing an entry costs a resend, and a damaged one fails the seal of its sum.
 
@@ -14,9 +14,26 @@ use super::passes::SegmentId;
 use super::rows::Row;
 use super::{Limits, MAX_BATCH_COUNT};
 use crate::digest::SliceChecksum;
+use crate::geometry::Geometry;
 use crate::ids::{SiteId, SliceIndex};
+use crate::rebase::SUMMARY_LANE_BYTES;
 
-const FILE_PAGE_COUNT: u32 = 4096;
+const FILE_BLOCK_COUNT: u32 = 1024;
+/// The alignment of direct I/O.
+const MIN_PAGE_BYTES: usize = 4096;
+
+/// Returns a sixteenth of a block, as far as direct I/O allows. Simulated blocks of a few lanes have four pages.
+pub(super) fn compute_page_bytes(geometry: &Geometry) -> usize {
+    let block_bytes = geometry.get_max_block_bytes();
+    (block_bytes / 16).max(MIN_PAGE_BYTES).min(block_bytes / 4)
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct SummaryEntry {
+    pub address: LogAddress,
+    /// It is 0 for a summary that is stored as words and exponents.
+    encoded_page_count: u8,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum LogKey {
@@ -34,11 +51,13 @@ impl LogKey {
 struct Run {
     first_row: Row,
     positions: Vec<u32>,
+    /// One for each summary, as in `SummaryEntry`. Inputs have none.
+    encoded_page_counts: Vec<u8>,
 }
 
 impl Run {
     fn count_bytes(&self) -> usize {
-        size_of::<Self>() + self.positions.capacity() * size_of::<u32>()
+        size_of::<Self>() + self.positions.capacity() * size_of::<u32>() + self.encoded_page_counts.capacity()
     }
 
     fn get_rows(&self) -> Range<Row> {
@@ -88,6 +107,8 @@ pub(super) struct Log<B> {
     /// The longest time that a write took in a full queue since the scheduler last took this value.
     pub overflow_delay: Duration,
     page_bytes: usize,
+    block_page_count: u32,
+    file_page_count: u32,
     limits: Limits,
     entries: BTreeMap<LogKey, Entries>,
     files: BTreeMap<u32, File>,
@@ -97,6 +118,9 @@ pub(super) struct Log<B> {
     heads: BTreeMap<Partition, Head<B>>,
     /// The size of all files of summaries, and of inputs.
     byte_counts: [u64; 2],
+    /// The totals of the round, with the discarded summaries.
+    appended_summary_bytes: u64,
+    appended_summary_count: u64,
     /// By their first positions.
     writes: BTreeMap<u32, Write>,
     queued_block_count: usize,
@@ -105,13 +129,21 @@ pub(super) struct Log<B> {
 }
 
 impl<B> Log<B> {
-    pub fn new(page_bytes: usize, limits: Limits, memory: &Memory, checkpoint_sites: Vec<SiteId>) -> Self {
+    pub fn new(
+        (block_bytes, page_bytes): (usize, usize),
+        limits: Limits,
+        memory: &Memory,
+        checkpoint_sites: Vec<SiteId>,
+    ) -> Self {
+        let block_page_count = (block_bytes / page_bytes) as u32;
         Self {
             actions: Vec::new(),
             byte_limit: 0,
             input_byte_limit: 0,
             overflow_delay: Duration::ZERO,
             page_bytes,
+            block_page_count,
+            file_page_count: FILE_BLOCK_COUNT * block_page_count,
             limits,
             entries: BTreeMap::new(),
             files: BTreeMap::new(),
@@ -119,6 +151,8 @@ impl<B> Log<B> {
             checkpoint_sites,
             heads: BTreeMap::new(),
             byte_counts: [0; 2],
+            appended_summary_bytes: 0,
+            appended_summary_count: 0,
             writes: BTreeMap::new(),
             queued_block_count: 0,
             index_bytes: 0,
@@ -150,7 +184,7 @@ impl<B> Log<B> {
 
     /// Returns whether the disk and the index have space for `block_count` more inputs.
     pub fn has_input_space(&self, block_count: usize, memory: &Memory) -> bool {
-        let added_bytes = (4 * block_count * self.page_bytes) as u64;
+        let added_bytes = (block_count * self.block_page_count as usize * self.page_bytes) as u64;
         self.get_input_bytes() + added_bytes <= self.input_byte_limit
             && self.count_claimed_bytes() + added_bytes <= self.byte_limit
             && self.index_memory.get_block_count() <= memory.get_heap_share() * 3 / 4
@@ -159,9 +193,21 @@ impl<B> Log<B> {
 
     /// Returns the same for a summary.
     pub fn has_space(&self, memory: &Memory) -> bool {
-        self.get_total_bytes() + 5 * self.page_bytes as u64 <= self.byte_limit
+        self.get_total_bytes() + u64::from(self.count_max_pages(false)) * self.page_bytes as u64 <= self.byte_limit
             && self.index_memory.get_block_count() <= memory.get_heap_share()
-            && self.file_count < u32::MAX / FILE_PAGE_COUNT
+            && self.file_count < u32::MAX / self.file_page_count
+    }
+
+    /// Returns the pages of the largest input or summary.
+    fn count_max_pages(&self, is_input: bool) -> u32 {
+        if is_input { self.block_page_count } else { self.block_page_count / 4 * SUMMARY_LANE_BYTES as u32 }
+    }
+
+    /// Returns how many more summaries of the mean size so far fit, once the inputs have given way.
+    pub fn count_free_summaries(&self) -> u64 {
+        let mean_bytes = self.appended_summary_bytes.checked_div(self.appended_summary_count);
+        let max_bytes = u64::from(self.count_max_pages(false)) * self.page_bytes as u64;
+        self.byte_limit.saturating_sub(self.byte_counts[0]) / mean_bytes.unwrap_or(max_bytes)
     }
 
     pub fn is_enabled(&self, key: LogKey) -> bool {
@@ -187,12 +233,32 @@ impl<B> Log<B> {
         Some(self.get_address(run.positions[(row - run.first_row) as usize]))
     }
 
+    pub fn find_summary(&self, segment: SegmentId, row: Row) -> Option<SummaryEntry> {
+        let run = self.get_runs(LogKey::Summaries(segment), row).first().filter(|run| run.first_row <= row)?;
+        let index = (row - run.first_row) as usize;
+        let (address, encoded_page_count) = (self.get_address(run.positions[index]), run.encoded_page_counts[index]);
+        Some(SummaryEntry { address, encoded_page_count })
+    }
+
+    /// Returns the address and the length of each of the summary's buffers.
+    pub fn list_summary_parts(&self, entry: SummaryEntry, lane_count: usize) -> Vec<(LogAddress, usize)> {
+        let SummaryEntry { address, encoded_page_count } = entry;
+        let offset = address.offset + (4 * lane_count).next_multiple_of(self.page_bytes) as u32;
+        match encoded_page_count {
+            0 => vec![(address, 4 * lane_count), (LogAddress { offset, ..address }, lane_count)],
+            page_count => vec![(address, usize::from(page_count) * self.page_bytes)],
+        }
+    }
+
     fn get_address(&self, position: u32) -> LogAddress {
-        LogAddress { file: position / FILE_PAGE_COUNT, offset: position % FILE_PAGE_COUNT * self.page_bytes as u32 }
+        LogAddress {
+            file: position / self.file_page_count,
+            offset: position % self.file_page_count * self.page_bytes as u32,
+        }
     }
 
     fn get_position(&self, address: LogAddress) -> u32 {
-        address.file * FILE_PAGE_COUNT + address.offset / self.page_bytes as u32
+        address.file * self.file_page_count + address.offset / self.page_bytes as u32
     }
 
     pub fn is_written(&self, address: LogAddress) -> bool {
@@ -218,64 +284,75 @@ impl<B> Log<B> {
     ) {
         let (LogKey::Inputs(site) | LogKey::Summaries(SegmentId { first_site: site, .. })) = key;
         let partition = (key.is_input(), self.checkpoint_sites.partition_point(|&last_site| last_site < site));
+        let max_page_count = self.count_max_pages(key.is_input());
         let head = self.heads.entry(partition).or_insert_with(|| {
             self.file_count += 1;
             Head { file: self.file_count - 1, extent: None }
         });
         let file_index = head.file;
         let file = self.files.entry(file_index).or_default();
-        let position = file_index * FILE_PAGE_COUNT + file.page_count;
+        let position = file_index * self.file_page_count + file.page_count;
         let (start, extent, extent_memory) =
             head.extent.get_or_insert_with(|| (position, Vec::new(), reservation.split_blocks(0)));
-        let mut page_count = 0;
+        let (mut page_count, first_index) = (0, extent.len());
         for (buffer, length) in buffers {
             extent.push(((position - *start + page_count) as usize * self.page_bytes, buffer));
             page_count += length.div_ceil(self.page_bytes) as u32;
         }
+        let encoded_page_count = if extent.len() == first_index + 1 { page_count as u8 } else { 0 };
         self.queued_block_count += reservation.get_block_count();
         extent_memory.merge_reservation(reservation);
         (file.entry_count, file.page_count) = (file.entry_count + 1, file.page_count + page_count);
-        self.byte_counts[usize::from(key.is_input())] += u64::from(page_count) * self.page_bytes as u64;
+        let entry_bytes = u64::from(page_count) * self.page_bytes as u64;
+        self.byte_counts[usize::from(key.is_input())] += entry_bytes;
+        if !key.is_input() {
+            self.appended_summary_bytes += entry_bytes;
+            self.appended_summary_count += 1;
+        }
 
         // The next entry must fit in the extent and in the file.
-        let max_page_count = if key.is_input() { 4 } else { 5 };
         let extent_page_count = (position + page_count - *start + max_page_count) as usize;
-        let is_file_full = file.page_count + max_page_count > FILE_PAGE_COUNT;
-        if is_file_full || extent_page_count > 4 * MAX_BATCH_COUNT * self.limits.batch_block_count {
+        let is_file_full = file.page_count + max_page_count > self.file_page_count;
+        if is_file_full
+            || extent_page_count > self.block_page_count as usize * MAX_BATCH_COUNT * self.limits.batch_block_count
+        {
             self.flush_extent(partition, now);
         }
         if is_file_full {
             self.heads.remove(&partition);
         }
-        self.insert_position(key, row, position);
+        self.insert_position(key, row, position, encoded_page_count);
         if self.index_bytes / self.limits.heap_bytes_per_block > self.index_memory.get_block_count() {
             self.index_memory.merge_reservation(memory.transit.reserve_blocks(1));
         }
     }
 
-    fn insert_position(&mut self, key: LogKey, row: Row, position: u32) {
+    fn insert_position(&mut self, key: LogKey, row: Row, position: u32, encoded_page_count: u8) {
         let runs = &mut self.entries.entry(key).or_default().runs;
         let index = runs.partition_point(|run| run.get_rows().end < row);
         if runs.get(index).is_none_or(|run| run.get_rows().end > row) {
-            runs.insert(index, Run { first_row: row, positions: Vec::new() });
+            runs.insert(index, Run { first_row: row, positions: Vec::new(), encoded_page_counts: Vec::new() });
             self.index_bytes += size_of::<Run>();
         }
-        let positions = &mut runs[index].positions;
-        if positions.len() == positions.capacity() {
-            positions.reserve_exact(4 + positions.len() / 8);
-            self.index_bytes += (positions.capacity() - positions.len()) * size_of::<u32>();
+        let run = &mut runs[index];
+        if run.positions.len() == run.positions.capacity() {
+            let (previous_bytes, added_count) = (run.count_bytes(), 4 + run.positions.len() / 8);
+            run.positions.reserve_exact(added_count);
+            run.encoded_page_counts.reserve_exact(if key.is_input() { 0 } else { added_count });
+            self.index_bytes += run.count_bytes() - previous_bytes;
         }
-        positions.push(position);
+        run.positions.push(position);
+        run.encoded_page_counts.extend((!key.is_input()).then_some(encoded_page_count));
     }
 
     fn flush_extent(&mut self, partition: Partition, now: Duration) {
         let extent = self.heads.get_mut(&partition).and_then(|head| head.extent.take());
         let Some((position, buffers, reservation)) = extent else { return };
         let address = self.get_address(position);
-        let end_position = address.file * FILE_PAGE_COUNT + self.files[&address.file].page_count;
+        let end_position = address.file * self.file_page_count + self.files[&address.file].page_count;
         let started_at = (self.queued_block_count + buffers.len() >= self.get_queue_limit()).then_some(now);
         self.writes.insert(position, Write { end_position, block_count: buffers.len(), started_at });
-        self.actions.push(Action::WriteLog { address, buffers, reservation });
+        self.actions.push(Action::WriteLog { address, buffers, has_summaries: !partition.0, reservation });
     }
 
     pub fn flush_extents(&mut self, now: Duration) {
@@ -301,7 +378,7 @@ impl<B> Log<B> {
         let inputs = self.entries.range_mut(LogKey::Inputs(SiteId(0))..);
         let runs: Vec<&mut Run> = inputs.flat_map(|(_, entries)| &mut entries.runs).collect();
         let last_position = runs.iter().filter_map(|run| run.positions.last()).max().expect("each file has an entry");
-        let start = last_position - last_position % FILE_PAGE_COUNT;
+        let start = last_position - last_position % self.file_page_count;
         let split_run = |run: &mut Run| {
             let count = run.positions.partition_point(|&other| other < start);
             run.positions.drain(count..).collect::<Vec<_>>()
@@ -315,7 +392,8 @@ impl<B> Log<B> {
     }
 
     fn release_entries(&mut self, is_input: bool, positions: impl Iterator<Item = u32>) {
-        for index in positions.map(|position| position / FILE_PAGE_COUNT) {
+        for position in positions {
+            let index = position / self.file_page_count;
             let file = self.files.get_mut(&index).expect("a file outlives its entries");
             file.entry_count -= 1;
             if file.entry_count == 0 {
@@ -335,22 +413,18 @@ impl<B> Log<B> {
         self.entries.entry(key).or_default().is_disabled = true;
     }
 
-    /// Discards the newest inputs, and then the summaries of the highest sites. Inputs also go once the
-    /// summaries need their space. Returns whether it discarded any.
-    pub fn shrink_to_limit(&mut self) -> bool {
-        let is_too_large = |log: &Self| {
-            let is_nearly_full = log.count_claimed_bytes() > log.byte_limit;
-            log.get_total_bytes() > log.byte_limit || (is_nearly_full && !log.byte_counts.contains(&0))
-        };
-        let was_too_large = is_too_large(self);
-        while is_too_large(self) && self.get_input_bytes() > 0 {
+    /// Discards the newest inputs once the summaries need their space, and then the summaries of the highest sites that
+    /// exceed `summary_byte_limit`. Returns whether it discarded any.
+    pub fn shrink_to_limit(&mut self, summary_byte_limit: u64) -> bool {
+        let previous_bytes = self.get_total_bytes();
+        while self.count_claimed_bytes() > self.byte_limit && self.get_input_bytes() > 0 {
             self.discard_last_input_file();
         }
-        while is_too_large(self) {
+        while self.byte_counts[0] > summary_byte_limit {
             let last = self.entries.iter().rfind(|(_, entries)| !entries.runs.is_empty());
             self.discard_entries(*last.expect("each file has an entry").0);
         }
-        was_too_large
+        self.get_total_bytes() < previous_bytes
     }
 }
 
@@ -374,7 +448,11 @@ mod tests {
         };
         let memory = Memory::new(&limits, Default::default());
         (
-            Log { byte_limit: u64::MAX, input_byte_limit: u64::MAX, ..Log::new(4, limits, &memory, vec![SiteId(9)]) },
+            Log {
+                byte_limit: u64::MAX,
+                input_byte_limit: u64::MAX,
+                ..Log::new((16, 4), limits, &memory, vec![SiteId(9)])
+            },
             memory,
         )
     }
@@ -421,15 +499,33 @@ mod tests {
             append_inputs(&mut log, &memory, 1, input_count..input_count + 1);
             input_count += 1;
         }
-        assert!(input_count > 0 && !log.shrink_to_limit(), "input_count={input_count}");
+        assert!(input_count > 0 && !log.shrink_to_limit(log.byte_limit), "input_count={input_count}");
+    }
+
+    #[test]
+    fn locate_encoded_and_unencoded_summaries() {
+        let ((mut log, memory), segment) = (create_log(100), SegmentId::default());
+        for (row, buffers) in (0..).zip([vec![((), 12)], vec![((), 16), ((), 4)], vec![((), 4)]]) {
+            let reservation = memory.buffers.reserve_blocks(buffers.len());
+            log.append_entry((LogKey::Summaries(segment), row), buffers, reservation, (&memory, Duration::ZERO));
+        }
+        let parts = (0..3).flat_map(|row| log.list_summary_parts(log.find_summary(segment, row).unwrap(), 4));
+        let parts: Vec<_> = parts.map(|(address, length)| (address.offset, length)).collect();
+        assert_eq!(parts, [(0, 12), (12, 16), (28, 4), (32, 4)]);
+
+        // A log that admits no further summary discards none until the second limit is passed.
+        log.byte_limit = 24;
+        assert!(!log.has_space(&memory) && log.count_free_summaries() == 0 && !log.shrink_to_limit(36));
+        assert!(log.shrink_to_limit(35) && log.find_summary(segment, 0).is_none());
+        assert_eq!(log.count_free_summaries(), 2);
     }
 
     #[test]
     fn keep_the_lowest_sites_that_fit() {
-        let ((mut log, memory), file_bytes) = (create_log(100), 4 * u64::from(FILE_PAGE_COUNT));
-        (0..4).for_each(|site| append_inputs(&mut log, &memory, site, 0..FILE_PAGE_COUNT / 4));
+        let ((mut log, memory), file_bytes) = (create_log(100), 16 * u64::from(FILE_BLOCK_COUNT));
+        (0..4).for_each(|site| append_inputs(&mut log, &memory, site, 0..FILE_BLOCK_COUNT));
         log.byte_limit = 5 * file_bytes / 2;
-        assert!(!log.has_input_space(1, &memory) && log.shrink_to_limit());
+        assert!(!log.has_input_space(1, &memory) && log.shrink_to_limit(log.byte_limit));
         assert_eq!(log.get_input_bytes(), 2 * file_bytes);
         let is_kept = [0, 1, 2, 3].map(|site| log.find_entry(LogKey::Inputs(SiteId(site)), 0).is_some());
         assert_eq!(is_kept, [true, true, false, false]);

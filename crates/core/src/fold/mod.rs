@@ -89,6 +89,8 @@ pub struct Load {
     pub is_cpu_saturated: bool,
     /// Twice the work for each byte would saturate it. Logging or summarizing a block costs about as much as receiving it.
     pub is_cpu_busy: bool,
+    /// The disk space that is free or that the log takes, whatever later sums and copies have reserved of it.
+    pub log_capacity_bytes: u64,
 }
 
 type Slices<B> = BTreeMap<SliceIndex, SliceFold<B>>;

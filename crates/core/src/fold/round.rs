@@ -8,8 +8,8 @@ use super::admission::Admission;
 use super::drop_history::DropHistory;
 use super::intake::Intake;
 use super::job::{BlockBuffer, BlockDigests, Summary};
-use super::log::{Log, LogKey};
-use super::memory::{Memory, Quota, SUMMARY_BLOCK_COUNT};
+use super::log::{Log, LogKey, compute_page_bytes};
+use super::memory::{Memory, Quota};
 use super::passes::SEGMENT_SITE_COUNT;
 use super::progress::ProgressMeter;
 use super::scheduler::{History, Scheduler};
@@ -66,6 +66,8 @@ pub struct RoundFold<B> {
     lane_count: u64,
     /// The disk space for this round's sums and spool.
     disk_bytes: u64,
+    /// As in the last `Load`.
+    log_capacity_bytes: u64,
     starved_tick_count: u32,
 }
 
@@ -82,7 +84,12 @@ impl<B: Clone> RoundFold<B> {
         let memory = Memory::new(&limits, carryover.memory);
         let checkpoint_sites = shape.groups.iter().filter(|group| group.is_checkpoint).map(|group| group.last_site);
         let context = Context {
-            log: Log::new(geometry.block_lane_count as usize, limits, &memory, checkpoint_sites.collect()),
+            log: Log::new(
+                (geometry.get_max_block_bytes(), compute_page_bytes(&geometry)),
+                limits,
+                &memory,
+                checkpoint_sites.collect(),
+            ),
             geometry,
             limits,
             now,
@@ -115,6 +122,7 @@ impl<B: Clone> RoundFold<B> {
             members: Members::new(),
             lane_count: 0,
             disk_bytes: u64::MAX,
+            log_capacity_bytes: 0,
             starved_tick_count: 0,
         }
     }
@@ -249,6 +257,9 @@ impl<B: Clone> RoundFold<B> {
 
     pub fn handle_tick(&mut self, now: Duration, load: Load) {
         self.context.now = self.context.now.max(now);
+        if std::mem::replace(&mut self.log_capacity_bytes, load.log_capacity_bytes) != load.log_capacity_bytes {
+            self.divide_disk_space();
+        }
         self.scheduler.handle_tick(&mut self.context, load, self.progress.get_uploaded_bytes());
         self.context.is_schedule_due = true;
         self.update_schedule();
@@ -326,15 +337,21 @@ impl<B: Clone> RoundFold<B> {
         }
     }
 
-    /// The sums come first, then the summaries, then the inputs.
+    /// The sums come first, then the summaries, then the inputs. Inputs take only space that no sum or copy has reserved.
+    /// Summaries also take reserved space, and give it back as the disk fills.
     fn divide_disk_space(&mut self) {
+        let required_bytes = self.count_required_disk_bytes();
         let Context { chain, log, limits, memory, sites, is_rewind_due, share_bytes, .. } = &mut self.context;
         let (affordable_count, sum_bytes) = chain.fit_sums(4 * self.lane_count, self.disk_bytes);
         chain.runnable_group_count =
             affordable_count.min(self.assignment.as_ref().map_or(0, |a| a.runnable_group_count));
         let has_log = memory.step_block_count > 0 && !self.sums.has_disk_failed;
-        log.byte_limit = if has_log { self.disk_bytes.saturating_sub(sum_bytes) } else { 0 };
-        if log.shrink_to_limit() {
+        let (unreserved_bytes, capacity_bytes) =
+            if has_log { (self.disk_bytes.saturating_sub(sum_bytes), self.log_capacity_bytes) } else { (0, 0) };
+        // The next checkpoint and its replica evict nothing, and leave as much space again for a burst of copies.
+        let compute_limit = |headroom_bytes| capacity_bytes.saturating_sub(headroom_bytes).max(unreserved_bytes);
+        log.byte_limit = compute_limit(required_bytes);
+        if log.shrink_to_limit(compute_limit(required_bytes / 2)) {
             sites.states.iter_mut().for_each(|state| state.unrequested_start = 0);
             *is_rewind_due = true;
         }
@@ -345,10 +362,10 @@ impl<B: Clone> RoundFold<B> {
         let segment_count = ((self.members.len() + chain.undecided_count) / SEGMENT_SITE_COUNT) as u64;
         log.input_byte_limit = limits.spool_limit_bytes.min(match limits.spool_policy {
             SpoolPolicy::None => 0,
-            SpoolPolicy::All => log.byte_limit,
+            SpoolPolicy::All => unreserved_bytes,
             // Less than one input for each segment shortens no resend, and takes disk time from the summaries.
-            _ if summary_count > 0 && log.byte_limit < segment_count * (summary_bytes + *share_bytes) => 0,
-            _ => log.byte_limit.saturating_sub(summary_count * summary_bytes),
+            _ if summary_count > 0 && unreserved_bytes < segment_count * (summary_bytes + *share_bytes) => 0,
+            _ => unreserved_bytes.saturating_sub(summary_count * summary_bytes),
         });
     }
 
@@ -461,12 +478,8 @@ impl<B: Clone> RoundFold<B> {
                     task.into_iter()
                         .for_each(|task| task.summary_checksums.entry(segment.id).or_default().add(checksum));
                     log.get_summary_checksum(segment.id, address.slice).add(checksum);
-                    log.append_entry(
-                        (key, row),
-                        buffers,
-                        memory.split_blocks(SUMMARY_BLOCK_COUNT),
-                        (&context.memory, context.now),
-                    );
+                    let reservation = memory.split_blocks(buffers.len());
+                    log.append_entry((key, row), buffers, reservation, (&context.memory, context.now));
                 }
                 Ok(_) => context.is_rewind_due |= step.is_none(),
                 Err(input) => reject_input(context, input),

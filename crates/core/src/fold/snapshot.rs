@@ -98,10 +98,16 @@ pub(super) fn take_snapshot<B: Clone>(context: &mut Context<B>, sums: &Sums<B>, 
     let has_summary_space = context.memory.lane_block_count > 0
         && context.limits.spool_policy != SpoolPolicy::All
         && context.log.has_space(&context.memory);
+    // Earlier passes free their space first, so a pass leaves them that of all the summaries that they lack.
+    let (free_count, mut missing_count, mut earlier_missing_count) = (context.log.count_free_summaries(), 0, 0);
     for (pass, index) in snapshot.passes.iter().flat_map(|pass| pass.segments.clone().map(move |index| (pass, index))) {
         let (segment, stream) = (&context.chain.segments[index], &intake.streams[index]);
         let missing_row_count = stream.needed_rows.count_rows(0..Row::MAX);
         let lead_row_count = pass.unstarted_row_count - missing_row_count;
+        if index == pass.segments.start {
+            earlier_missing_count = missing_count;
+        }
+        missing_count += if segment.is_maskable { missing_row_count as u64 } else { 0 };
         snapshot.segments.push(SegmentStatus {
             sites: segment.get_site_indexes(),
             missing_row_count,
@@ -109,6 +115,7 @@ pub(super) fn take_snapshot<B: Clone>(context: &mut Context<B>, sums: &Sums<B>, 
             buffered_block_count: stream.count_buffered_blocks(),
             is_decided: segment.is_decided,
             can_summarize: has_summary_space
+                && earlier_missing_count <= free_count
                 && segment.is_maskable
                 && context.log.is_enabled(LogKey::Summaries(segment.id)),
             masked_fraction: sums.mask_model.predict_fraction(segment),

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::Context;
-use super::action::{Action, Location, LogAddress, RowAddress, TaskId};
+use super::action::{Action, Location, RowAddress, TaskId};
 use super::estimate::RowEstimate;
 use super::job::{FoldJob, Input, Operation, Source, Totals};
+use super::log::SummaryEntry;
 use super::memory::{Reservation, SUMMARY_BLOCK_COUNT, count_lane_blocks};
 use super::passes::{Segment, SegmentId};
 use super::rows::Row;
@@ -22,8 +23,8 @@ pub(super) enum Step<B> {
         memory: Reservation,
         keeps_summary: bool,
     },
-    /// Consecutive segments with the addresses of their summaries. One `AddLanes` for each takes its place.
-    Rebase(Vec<(Segment, LogAddress)>),
+    /// Consecutive segments with their summaries. One `AddLanes` for each takes its place.
+    Rebase(Vec<(Segment, SummaryEntry)>),
     AddLanes(MaskedLanes),
     Divide {
         total_weight: u64,
@@ -117,13 +118,9 @@ impl<B: Clone> SumRow<B> {
             }
             Step::Rebase(summaries) => {
                 let lane_count = get_length(&context.geometry.get_block_lanes(self.address.slice, self.address.block));
-                let word_bytes = (4 * lane_count as u32).next_multiple_of(context.geometry.block_lane_count);
-                let build_sources = |(segment, address): (Segment, LogAddress)| {
-                    let parts = [
-                        (address, 4 * lane_count),
-                        (LogAddress { offset: address.offset + word_bytes, ..address }, lane_count),
-                    ];
-                    (segment, parts.map(|(address, length)| Source::Stored(Location::Log(address), length)))
+                let build_sources = |(segment, entry)| {
+                    let parts = context.log.list_summary_parts(entry, lane_count).into_iter();
+                    (segment, parts.map(|(address, length)| Source::Stored(Location::Log(address), length)).collect())
                 };
                 Operation::Rebase(summaries.into_iter().map(build_sources).collect())
             }

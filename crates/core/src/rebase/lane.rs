@@ -33,7 +33,7 @@ impl Format for Float32 {
 
 const OVERSHOOT_BITS: u32 = 7;
 const MAX_OVERSHOOT: u32 = (1 << OVERSHOOT_BITS) - 1;
-const INCREMENT_SHIFT: u32 = OVERSHOOT_BITS + 2;
+pub(super) const INCREMENT_SHIFT: u32 = OVERSHOOT_BITS + 2;
 /// The exponent of subnormals. It marks a lane that cannot be rebased.
 pub(super) const UNUSABLE_EXPONENT: u32 = 0;
 /// An odd accumulator's increments are within 1 ULP of an even one's, and a value on a binade's edge may have been

@@ -6,6 +6,7 @@
 //! form a `LaneMask`, and are added from their inputs. journal/rebasing.md has the proof.
 
 mod apply;
+mod encoding;
 mod lane;
 mod mask;
 mod summarize;
@@ -13,8 +14,9 @@ mod summarize;
 mod tests;
 
 pub use self::apply::{MaskedSummary, rebase_summaries};
+pub use self::encoding::{decode_summary, encode_summary};
 pub use self::mask::LaneMask;
 pub use self::summarize::summarize_inputs;
 
-/// A summary has a 32-bit word and an exponent for each lane.
+/// A summary has a 32-bit word and an exponent for each lane, before `encode_summary`.
 pub const SUMMARY_LANE_BYTES: usize = 5;

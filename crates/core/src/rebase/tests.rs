@@ -198,3 +198,45 @@ fn refuse_a_corrupt_summary_that_masks_a_copied_lane() {
     assert_eq!(packed.len(), 1);
     assert!(!masked.add_packed_lanes(&geometry, lanes, &mut totals, &[(packed, weighting)]));
 }
+
+/// Returns the words and the exponents of 16 sites that follow `upstream_count` others. `spread` is the deviation
+/// between sites over that of the weights.
+fn summarize_weights(upstream_count: usize, spread: f32) -> (Vec<u32>, Vec<u8>) {
+    const LANE_COUNT: usize = 32_768;
+    let random = &mut rand::rngs::StdRng::seed_from_u64(0);
+    let mut draw_value = || (0..4).map(|_| random.random_range(-0.02..0.02)).sum::<f32>();
+    let base: Vec<f32> = (0..LANE_COUNT).map(|_| draw_value()).collect();
+    let terms: Vec<f32> = (0..16 * LANE_COUNT).map(|index| base[index % LANE_COUNT] + spread * draw_value()).collect();
+    let guesses: Vec<f32> = base.iter().map(|value| value * (upstream_count + 8) as f32).collect();
+    let (mut sums, mut words, mut exponents) = (vec![0.0; LANE_COUNT], vec![0; LANE_COUNT], vec![0; LANE_COUNT]);
+    summarize::add_terms(&terms, &mut sums);
+    summarize::summarize_terms(&terms, &sums, &guesses, &mut words, &mut exponents);
+    (words, exponents)
+}
+
+#[test]
+fn encode_a_summary_without_loss_in_fewer_bytes() {
+    for (upstream_count, spread, max_lane_bytes) in [(900, 0.05, 3.0), (900, 1.5, 4.0), (16, 30.0, 5.01)] {
+        let (mut words, exponents) = summarize_weights(upstream_count, spread);
+        let (expected, mut encoded) = (words.clone(), encode_summary(&mut words, &exponents));
+        let lane_bytes = encoded.len() as f64 / words.len() as f64;
+        assert!(lane_bytes < max_lane_bytes, "upstream_count={upstream_count} spread={spread} lane_bytes={lane_bytes}");
+        encoded.extend([0; 100]);
+        let (mut decoded_words, mut decoded_exponents) = (vec![0; words.len()], vec![0; words.len()]);
+        decode_summary(&encoded, &mut decoded_words, &mut decoded_exponents).unwrap();
+        assert!(words == expected && decoded_words == expected && decoded_exponents == exponents);
+    }
+}
+
+#[test]
+fn decode_a_damaged_summary_without_a_panic() {
+    let (mut words, mut exponents) = summarize_weights(900, 0.05);
+    let (encoded, expected) = (encode_summary(&mut words, &exponents), (words.clone(), exponents.clone()));
+    for index in (0..8).chain((8..encoded.len()).step_by(499)) {
+        assert_eq!(decode_summary(&encoded[..index], &mut words, &mut exponents), None);
+        let mut damaged = encoded.clone();
+        damaged[index] ^= 0x81;
+        let is_decoded = decode_summary(&damaged, &mut words, &mut exponents).is_some();
+        assert!(!is_decoded || words != expected.0 || exponents != expected.1, "index={index}");
+    }
+}
