@@ -36,6 +36,15 @@ The state machine decides, and `accept` checks the same bounds, so a change of l
 
 ## Cost
 
-Each entry of a live round selects the median again, so the time is quadratic in the sites. `measure_the_offers_of_a_large_round` took 0.21 s for 1,800 offers
-against 0.003 s without the ratio, and 4.8 s for 10,000 against 0.05 s. That is one run in the test profile, on a machine with about eight runnable threads for each core.
-Storing the smallest and the largest norm would skip the selection in a round without outliers. It is not built.
+At first each entry of a live round selected the median again and compared every member with it, which is quadratic in the sites. The round now keeps its members sorted by norm.
+An entry reads the median by index and visits only the norms beyond the two thresholds, to which it applies the same comparison as before. A seeded test compares that with a scan of all members.
+
+These are the times of all offers of a round in `measure_the_offers_of_a_large_round`: three alternating runs in the test profile, on a machine with about three runnable threads for each core.
+
+| Offers | Without the ratio | Selection at each entry | Sorted | Sorted, 1% outliers | Sorted, 5% outliers |
+|---|---|---|---|---|---|
+| 1,800 | 2 to 3 ms | 73 to 89 ms | 3 to 8 ms | 4 to 7 ms | 13 to 17 ms |
+| 10,000 | 11 to 27 ms | 1,890 to 2,460 ms | 32 to 61 ms | 115 to 187 ms | 455 to 633 ms |
+
+Two terms still grow faster than the sites: an insertion moves 16 bytes for each larger norm, and each entry visits every outlier, dropped ones too.
+Storing only the smallest and the largest norm was the first idea, and was not built: one diverged site would have brought back the whole cost.

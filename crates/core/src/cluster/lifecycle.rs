@@ -243,6 +243,7 @@ impl ClusterState {
         if was_live && !round.is_live() {
             round.ended_at_ms = Some(now_ms);
             (round.member_changes, round.offer_delays_ms, round.update_rules.limits) = Default::default();
+            round.update_rules.sorted_norms = Default::default();
             self.finish_round(id);
         }
         result

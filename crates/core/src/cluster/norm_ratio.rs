@@ -5,6 +5,9 @@
 //! Offers that agree need not wait for that: see `is_median_representative`.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
 
 use super::Round;
 use crate::chain::Offer;
@@ -25,13 +28,29 @@ fn get_norm(offer: &Offer) -> Option<f32> {
     Some(offer.statistics?.norm.0)
 }
 
-fn select_norm(norms: &mut [f32], index: usize) -> Option<f32> {
-    (index < norms.len()).then(|| *norms.select_nth_unstable_by(index, f32::total_cmp).1)
-}
+/// The members of a live round by ascending norm, so that a log entry reads only the median and the two ends.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct SortedNorms(Vec<(Constant, SiteId)>);
 
-/// A norm of 0 says nothing about the scale of a round.
-fn collect_positive_norms<'a>(offers: impl Iterator<Item = &'a Offer>) -> Vec<f32> {
-    offers.filter_map(get_norm).filter(|&norm| norm > 0.0).collect()
+impl SortedNorms {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn insert_norm(&mut self, site: SiteId, norm: f32) {
+        self.0.insert(self.0.partition_point(|(other, _)| other.0 <= norm), (Constant(norm), site));
+    }
+
+    /// A norm of 0 says nothing about the scale of a round.
+    fn get_positive_entries(&self) -> &[(Constant, SiteId)] {
+        &self.0[self.0.partition_point(|(norm, _)| norm.0 <= 0.0)..]
+    }
+
+    /// Returns the sites with a norm below `minimum` or above `maximum`, each once.
+    fn iterate_sites_outside(&self, minimum: f32, maximum: f32) -> impl Iterator<Item = SiteId> {
+        let (rest, above) = self.0.split_at(self.0.partition_point(|(norm, _)| norm.0 <= maximum));
+        rest[..rest.partition_point(|(norm, _)| norm.0 < minimum)].iter().chain(above).map(|&(_, site)| site)
+    }
 }
 
 struct NormComparison {
@@ -48,9 +67,10 @@ impl NormComparison {
     fn from_round(round: &Round) -> Option<Self> {
         let rules = &round.update_rules;
         let max_ratio = rules.limits?.max_norm_ratio.filter(|_| round.is_live())?.0;
-        let mut norms = collect_positive_norms(round.members.values().map(|member| &member.offer));
-        let [lower, upper] = [norms.len().saturating_sub(1) / 2, norms.len() / 2]
-            .map(|index| select_norm(&mut norms, index).unwrap_or(0.0));
+        let norms = rules.sorted_norms.get_positive_entries();
+        let select_norm = |index: usize| norms.get(index).map(|(norm, _)| norm.0);
+        let [lower, upper] =
+            [norms.len().saturating_sub(1) / 2, norms.len() / 2].map(|index| select_norm(index).unwrap_or(0.0));
         // An even count has no majority. Without a previous round, a diverged site is likelier than a tiny delta.
         let median = match rules.previous_norm {
             Some(Constant(previous)) => previous.clamp(lower, upper),
@@ -63,10 +83,8 @@ impl NormComparison {
         if undecided_count > 0 && !comparison.is_median_representative(round, norms.len()) {
             let count = norms.len() + undecided_count;
             let lowest_index = ((count - 1) / 2).checked_sub(undecided_count);
-            comparison.median_bounds = [
-                lowest_index.and_then(|index| select_norm(&mut norms, index)).unwrap_or(0.0),
-                select_norm(&mut norms, count / 2).unwrap_or(f32::INFINITY),
-            ];
+            comparison.median_bounds =
+                [lowest_index.and_then(select_norm).unwrap_or(0.0), select_norm(count / 2).unwrap_or(f32::INFINITY)];
         }
         Some(comparison)
     }
@@ -74,13 +92,21 @@ impl NormComparison {
     /// Returns whether the median of the `norm_count` offers so far stands for that of the round. Below
     /// `MIN_SAMPLE_COUNT`, several offers must agree with each other and with the previous round.
     fn is_median_representative(&self, round: &Round, norm_count: usize) -> bool {
-        let count_outliers =
-            |median| round.members.values().filter(|member| self.compare_offer(&member.offer, median).is_ne()).count();
+        let count_outliers = |median| {
+            let candidates = self.iterate_candidates(round, [median; 2]);
+            candidates.filter(|site| self.compare_offer(&round.members[site].offer, median).is_ne()).count()
+        };
         if norm_count >= MIN_SAMPLE_COUNT {
             return count_outliers(self.median) * MIN_OFFERS_PER_OUTLIER <= norm_count;
         }
         let previous_norm = round.update_rules.previous_norm.map(|norm| norm.0);
         norm_count >= 2 && previous_norm.into_iter().chain([self.median]).all(|median| count_outliers(median) == 0)
+    }
+
+    /// Returns the members whose norm alone makes them an outlier for both `low_median` and `high_median`.
+    fn iterate_candidates(&self, round: &Round, [low_median, high_median]: [f32; 2]) -> impl Iterator<Item = SiteId> {
+        let minimum = if self.is_minimum_checked { low_median / OUTLIER_RATIO } else { 0.0 };
+        round.update_rules.sorted_norms.iterate_sites_outside(minimum, high_median * self.max_ratio)
     }
 
     /// Returns `Equal` unless `offer` is an outlier for `median`.
@@ -141,10 +167,20 @@ impl Round {
         Err(Error::new(ErrorCode::UpdateKindMismatch, message))
     }
 
+    /// Call it once for each new member.
+    pub(super) fn record_member_norm(&mut self, site: SiteId, offer: &Offer) {
+        let rules = &mut self.update_rules;
+        if let Some(norm) = rules.limits.and_then(|limits| limits.max_norm_ratio).and(get_norm(offer)) {
+            rules.sorted_norms.insert_norm(site, norm);
+        }
+    }
+
     /// A dropped member still counts toward the median, so the order of the offers does not matter.
     pub(super) fn drop_outliers(&mut self, version: Version) {
         let Some(comparison) = NormComparison::from_round(self) else { return };
-        let drops: Vec<_> = (self.iterate_uploading_members())
+        let drops: BTreeMap<_, _> = (comparison.iterate_candidates(self, comparison.median_bounds))
+            .map(|site| (site, &self.members[&site]))
+            .filter(|&(site, member)| !member.is_dropped && !self.is_accepted(site))
             .filter_map(|(site, member)| Some((site, comparison.find_refusal(self, site, &member.offer)?)))
             .collect();
         drops.into_iter().for_each(|(site, reason)| self.drop_site(version, site, reason));
@@ -165,9 +201,10 @@ impl Round {
             return self.update_rules.previous_norm;
         }
         let accepted = self.members.values().filter(|member| !member.is_dropped);
-        let mut norms = collect_positive_norms(accepted.map(|member| &member.offer));
+        let mut norms: Vec<_> =
+            accepted.filter_map(|member| get_norm(&member.offer)).filter(|&norm| norm > 0.0).collect();
         let index = norms.len().checked_sub(1)? / 2;
-        select_norm(&mut norms, index).map(Constant)
+        Some(Constant(*norms.select_nth_unstable_by(index, f32::total_cmp).1))
     }
 }
 

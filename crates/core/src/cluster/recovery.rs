@@ -88,7 +88,11 @@ impl RoundOpening {
             kind: round.shape.kind,
             base: round.base,
             step,
-            update_rules: UpdateRules { stale_members: BTreeMap::new(), ..round.update_rules.clone() },
+            update_rules: UpdateRules {
+                stale_members: BTreeMap::new(),
+                sorted_norms: Default::default(),
+                ..round.update_rules.clone()
+            },
             min_sites: round.min_sites,
             opened_at_ms: round.opened_at_ms,
             cutoff_at_ms: round.cutoff_at_ms,
@@ -497,4 +501,5 @@ impl ClusterState {
 fn abort_round(round: &mut Round, now_ms: u64) {
     round.abort(ABORT_REASON.into()).expect("a live round can abort");
     (round.ended_at_ms, round.member_changes) = (Some(now_ms), Vec::new());
+    round.update_rules.sorted_norms = Default::default();
 }

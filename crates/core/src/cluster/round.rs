@@ -263,6 +263,7 @@ impl Round {
         }
         self.refusals.remove(&site);
         self.record_member_base(site, base);
+        self.record_member_norm(site, &offer);
         self.members.insert(site, Member { offer, is_dropped: false, changed_at: version });
         self.member_changes.push((version, site));
         Ok(())

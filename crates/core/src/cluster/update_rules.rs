@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::norm_ratio::SortedNorms;
 use super::{ClusterState, FeatureVersion, Round};
 use crate::chain::Offer;
 use crate::error::{Error, ErrorCode, Result};
@@ -32,6 +33,9 @@ pub struct UpdateRules {
     /// `None` in a publish, in a round that has ended, and in one that opened below feature version 7.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) limits: Option<RoundLimits>,
+    /// Empty unless `limits` has a `max_norm_ratio`.
+    #[serde(default, skip_serializing_if = "SortedNorms::is_empty")]
+    pub(super) sorted_norms: SortedNorms,
     /// The median norm in the commit that this round continues, if that took the same kind of update.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) previous_norm: Option<Constant>,

@@ -118,6 +118,42 @@ fn decide_by_the_median_of_all_offers_in_any_order() {
 }
 
 #[test]
+fn decide_from_the_sorted_norms_as_from_a_scan_of_all_members() {
+    let (random, mut drop_count) = (&mut StdRng::seed_from_u64(1), 0);
+    for _ in 0..200 {
+        let mut sites: Vec<u64> = (1..=random.random_range(1..150)).collect();
+        sites.shuffle(random);
+        let (mut fixture, outlier_probability) = (create_fixture(sites.len() as u64), random.random_range(0.0..0.4));
+        fixture.open_round(build_options(Some(4)));
+        for &site in &sites {
+            // Powers of 10 lie on the thresholds.
+            let outlier_norm = [0.0, 0.01, 0.1, 1.0, 100.0, 1000.0, DIVERGED][random.random_range(0..7)];
+            let norm = if random.random_bool(outlier_probability) { outlier_norm } else { 10.0 };
+            let updates = random.random_bool(0.3).then_some(UpdateKind::Weights);
+            fixture.offer_declared_norm(site, norm, updates, None).unwrap();
+            let round = fixture.get_round();
+            let Some(comparison) = NormComparison::from_round(round) else { break };
+            for median in comparison.median_bounds.into_iter().chain([comparison.median]) {
+                let is_outlier = |site: &SiteId| comparison.compare_offer(&round.members[site].offer, median).is_ne();
+                let expected_count = round.members.keys().copied().filter(is_outlier).count();
+                assert_eq!(
+                    comparison.iterate_candidates(round, [median; 2]).filter(is_outlier).count(),
+                    expected_count
+                );
+            }
+            for (site, member) in round.iterate_uploading_members() {
+                assert_eq!(comparison.find_refusal(round, site, &member.offer), None);
+            }
+            fixture.accept_checkpoints();
+        }
+        let round = fixture.get_round();
+        assert!(!round.is_live() && round.update_rules.sorted_norms.is_empty());
+        drop_count += round.dropped_count;
+    }
+    assert!(drop_count > 500, "drop_count={drop_count}");
+}
+
+#[test]
 fn accept_an_early_checkpoint_only_if_several_offers_agree_with_each_other_and_the_previous_round() {
     for (previous_norm, norms, expected) in [
         (None, [Some(1.0), Some(2.0)], true),
@@ -254,13 +290,18 @@ fn keep_the_effect_of_entries_below_feature_version_7() {
 #[test]
 #[ignore = "prints the time that journal/norm-ratio.md reports"]
 fn measure_the_offers_of_a_large_round() {
-    for (site_count, ratio) in [1800, 10_000].into_iter().flat_map(|count| [(count, None), (count, Some(100.0))]) {
+    let cases = [(None, 0), (Some(100.0), 0), (Some(100.0), 1), (Some(100.0), 5)];
+    for (site_count, (ratio, outlier_percent)) in [1800, 10_000].into_iter().flat_map(|n| cases.map(|case| (n, case))) {
         let mut fixture = create_fixture(site_count);
         fixture.state.settings.max_norm_ratio = ratio.map(Constant);
         fixture.open_round(build_options(None));
         let started_at = std::time::Instant::now();
-        (1..=site_count).for_each(|site| fixture.offer_norm(site, (1000 + site * 7919 % 1000) as f32).unwrap());
-        println!("{site_count} offers with the ratio {ratio:?}: {:?}", started_at.elapsed());
-        assert_eq!(fixture.list_refusals(), []);
+        for site in 1..=site_count {
+            let norm = if site % 100 < outlier_percent { DIVERGED } else { (1000 + site * 7919 % 1000) as f32 };
+            fixture.offer_norm(site, norm).unwrap();
+        }
+        let elapsed = started_at.elapsed();
+        println!("{site_count} offers with the ratio {ratio:?} and {outlier_percent}% outliers: {elapsed:?}");
+        assert_eq!(fixture.list_refusals().len() as u64, site_count * outlier_percent / 100);
     }
 }
