@@ -164,6 +164,18 @@ def test_page_names_the_missing_sites_of_live_and_past_rounds(start_cluster, tmp
     expect(row.get_by_text("until the first offer")).to_be_visible()
 
 
+def test_page_shows_the_quorum_and_its_cutoff(cluster, workload, page):
+    round_number = cluster.open_round(cutoff="2h", quorum=2, grace="30m")
+    page.goto(get_monitor_url(cluster, cluster.get_leader()))
+    expect(page.locator("#round-times")).to_contain_text(
+        "Quorum2 offers with a grace of 30 min 0 s; not reached"
+    )
+    workload.start_submits(cluster, round_number, [1, 2])
+    expect(page.locator("#round-times")).to_contain_text(
+        re.compile("Cutoffin (2.|30) min.*Quorum.*; reached")
+    )
+
+
 def test_nodes_are_in_numeric_order_and_a_selection_outlasts_updates(start_cluster, workload, page):
     cluster = start_cluster(workload.model_path, workload.sites, aggregators=11, coordinators=1)
     names = [f"aggregator-{index}" for index in range(11)]

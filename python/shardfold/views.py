@@ -66,6 +66,14 @@ class RoundOutliers(TypedDict):
     sites: list[Outlier]
 
 
+class Quorum(TypedDict):
+    """The cutoff is `grace_ms` after `reached_at_ms` at the latest."""
+
+    site_count: int
+    grace_ms: int
+    reached_at_ms: int | None
+
+
 class _RoundBase(TypedDict):
     round: int
     state: RoundState
@@ -87,6 +95,7 @@ class RoundView(_RoundBase):
     stale_bases: list[int]
     may_hold_statistics: bool
     min_sites: int
+    quorum: Quorum | None
     first_offer_at_ms: int | None
     cutoff_at_ms: int
     deadline_at_ms: int
@@ -219,6 +228,7 @@ class RoundRecord(TypedDict):
     max_staleness: int
     opened_at_ms: int
     cutoff_at_ms: int
+    quorum: Quorum | None
     ended_at_ms: int
     abort_reason: str | None
     layout_id: str

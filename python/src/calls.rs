@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shardfold::resolve_round_times;
+use shardfold::{resolve_interval, resolve_quorum, resolve_round_times};
 use shardfold_client::Client;
 use shardfold_config::parse_duration;
 use shardfold_core::error::Result;
@@ -33,7 +33,7 @@ pub enum Call {
     RollBack { round: RoundId },
     ChangeRound { round: RoundId, change: RoundChange },
     ExplainRound { round: RoundId },
-    SetSchedule { every: String, options: RoundArguments, is_base_latest: bool },
+    SetSchedule { every: Option<String>, options: RoundArguments, is_base_latest: bool },
     ClearSchedule {},
     ChangeSettings { values: Vec<SettingValue> },
     SetUpdateLimit { statistic: Statistic, limit: Option<f32> },
@@ -53,6 +53,8 @@ pub struct RoundArguments {
     deadline: Option<String>,
     max_overtime: Option<String>,
     min_sites: u32,
+    quorum: Option<u32>,
+    grace: Option<String>,
     optimizer: Option<OptimizerOptions>,
 }
 
@@ -66,6 +68,7 @@ impl RoundArguments {
             deadline_ms,
             max_overtime_ms: parse_time(self.max_overtime)?.map(|overtime| overtime.as_millis() as u64),
             min_sites: self.min_sites,
+            quorum: resolve_quorum(self.quorum, parse_time(self.grace)?)?,
             base,
             pass_size: None,
             ..self.optimizer.unwrap_or_default().build_round_options()?
@@ -91,7 +94,7 @@ pub async fn run_call(client: Client, call: Call) -> Result<Value> {
         Call::ChangeRound { round, change } => json!(client.change_round(round, change).await?),
         Call::ExplainRound { round } => json!(client.explain_round(round).await?),
         Call::SetSchedule { every, options, is_base_latest } => {
-            let every = parse_duration(&every)?;
+            let every = resolve_interval(every.as_deref().map(parse_duration).transpose()?, options.quorum.is_some())?;
             let options = options.build_options(None, Some(every))?;
             let schedule = Schedule { every_ms: every.as_millis() as u64, options, is_base_latest };
             json!(client.set_schedule(Some(schedule)).await?)

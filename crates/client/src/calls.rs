@@ -1,5 +1,6 @@
 //! Typed calls to the coordinators. `protocol::control::Request` says who may make each.
 
+use shardfold_core::cluster::FeatureVersion;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{NodeName, RoundId, SiteId};
 use shardfold_core::protocol::control::{
@@ -25,7 +26,18 @@ pub(crate) fn check_rollback(view: RoundView, base: RoundId) -> Result<RoundView
 }
 
 impl Client {
+    /// Fails with `UpgradeRequired` while a coordinator may skip one of `options`.
+    async fn check_option_support(&self, options: &RoundOptions) -> Result<()> {
+        match options.get_feature_version() {
+            required if required >= FeatureVersion::V7 => {
+                self.call_for_done(Request::CheckFeatureVersion(required)).await
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub async fn open_round(&self, options: RoundOptions) -> Result<RoundView> {
+        self.check_option_support(&options).await?;
         self.call_for_round(Request::OpenRound { request_id: rand::random(), options }).await
     }
 
@@ -92,6 +104,9 @@ impl Client {
     }
 
     pub async fn set_schedule(&self, schedule: Option<Schedule>) -> Result<()> {
+        if let Some(schedule) = &schedule {
+            self.check_option_support(&schedule.options).await?;
+        }
         self.call_for_done(Request::SetSchedule(schedule)).await
     }
 

@@ -17,6 +17,7 @@ use crate::Simulation;
 use crate::config::{get_site_id, get_site_index, parse_aggregator_index};
 use crate::events::{MILLISECOND, Process, SECOND};
 use crate::oracle::{RoundValues, Update, apply_optimizer, compute_mean, encode_lanes};
+use crate::quorum::ExpectedCutoff;
 
 /// No `site_timeout` of a seed is shorter.
 const MIN_DROP_PAUSE: u64 = 2 * SECOND;
@@ -28,8 +29,7 @@ struct RoundHistory {
     droppable_sites: BTreeSet<SiteId>,
     overload_duration: u64,
     opened_at: u64,
-    /// In virtual time, which no clock step changes.
-    cutoff_at_ms: u64,
+    cutoff: ExpectedCutoff,
     offer_times_ms: BTreeMap<SiteId, u64>,
     /// When each site first tried to offer, in virtual time.
     ready_times_ms: BTreeMap<SiteId, u64>,
@@ -216,7 +216,7 @@ impl Simulation {
             self.start_submissions(&round);
             let history = self.history.rounds.entry(round.shape.round).or_default();
             history.opened_at = self.events.now;
-            history.cutoff_at_ms = round.cutoff_at_ms.saturating_add_signed(-clock_offset_ms);
+            history.cutoff = ExpectedCutoff::new(round.cutoff_at_ms.saturating_add_signed(-clock_offset_ms));
         }
         result
     }
@@ -227,17 +227,21 @@ impl Simulation {
         let history = self.history.rounds.get_mut(&id).expect("the round was opened");
         let virtual_ms = now_ms.saturating_add_signed(-self.control.state.get_clock_offset_ms());
         let had_outage = round.outage_ms > 0 && self.history.outage_end >= history.opened_at;
+        let cutoff_at_ms = history.cutoff.get_time_ms();
         for site in round.members.keys().filter(|site| !previous.members.contains_key(site)) {
             let offered_at_ms = if had_outage { history.ready_times_ms[site] } else { virtual_ms };
             assert!(
-                previous.state == RoundState::Open && offered_at_ms < history.cutoff_at_ms,
+                previous.state == RoundState::Open && offered_at_ms < cutoff_at_ms,
                 "P4: an offer passed the cutoff"
             );
             history.offer_times_ms.insert(*site, virtual_ms);
-            self.statistics.grace_offer_count += u64::from(virtual_ms >= history.cutoff_at_ms);
+            self.statistics.grace_offer_count += u64::from(virtual_ms >= cutoff_at_ms);
         }
-        let is_cutoff_kept = round.cutoff_at_ms + virtual_ms == history.cutoff_at_ms + now_ms;
-        assert!(round.state != RoundState::Open || is_cutoff_kept, "P4: a clock step moved the cutoff");
+        history.cutoff.follow_entry(round, virtual_ms);
+        let is_cutoff_kept = round.cutoff_at_ms + virtual_ms == history.cutoff.get_time_ms() + now_ms;
+        let grace_end_ms = round.build_quorum_view().and_then(|quorum| Some(quorum.reached_at_ms? + quorum.grace_ms));
+        self.statistics.quorum_cutoff_count += u64::from(!round.is_live() && grace_end_ms == Some(round.cutoff_at_ms));
+        assert!(round.state != RoundState::Open || is_cutoff_kept, "P4: the cutoff has moved without a quorum");
         self.statistics.missed_deadline_count += u64::from(!round.is_live() && now_ms > round.deadline_at_ms);
         for (site, member) in round.members.iter().filter(|(site, member)| previous.members.get(site) != Some(member)) {
             assert_eq!(member.offer, history.updates[site].offer, "P3: site {site} has another offer");

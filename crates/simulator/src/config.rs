@@ -186,6 +186,9 @@ impl Config {
         };
         let mut config = if seed % 1000 < 500 { config } else { config.extend_workload(random, rate) };
         config.limits.transit_block_count = config.limits.memory_block_count;
+        if seed / 160_000 % 2 == 1 && config.uplink_rates.len() >= 2 {
+            config.round_options.quorum = Some(crate::quorum::draw_quorum(config.uplink_rates.len(), random));
+        }
         config
     }
 

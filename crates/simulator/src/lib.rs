@@ -21,6 +21,7 @@ mod operator;
 pub mod oracle;
 mod outliers;
 pub mod predict;
+mod quorum;
 mod recovery;
 pub mod restores;
 mod site;
@@ -73,6 +74,8 @@ pub struct Statistics {
     pub overload_count: u64,
     pub speed_move_count: u64,
     pub grace_offer_count: u64,
+    /// Rounds that closed at the end of their quorum's grace.
+    pub quorum_cutoff_count: u64,
     pub cold_round_count: u64,
     pub step_count: u64,
     pub model_change_count: u64,
@@ -113,6 +116,7 @@ impl std::iter::Sum for Statistics {
             overload_count: total.overload_count + run.overload_count,
             speed_move_count: total.speed_move_count + run.speed_move_count,
             grace_offer_count: total.grace_offer_count + run.grace_offer_count,
+            quorum_cutoff_count: total.quorum_cutoff_count + run.quorum_cutoff_count,
             cold_round_count: total.cold_round_count + run.cold_round_count,
             step_count: total.step_count + run.step_count,
             model_change_count: total.model_change_count + run.model_change_count,
@@ -215,7 +219,7 @@ impl Simulation {
             simulation.get_state().get_live_round().is_none()
         });
         self.config.round_options.deadline_ms = Config::default().round_options.deadline_ms;
-        self.config.round_options.max_overtime_ms = None;
+        (self.config.round_options.max_overtime_ms, self.config.round_options.quorum) = (None, None);
         self.remove_update_limit();
         self.remove_norm_ratio();
         let round = self.run_round(self.compute_progress_timeout());

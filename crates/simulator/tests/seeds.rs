@@ -67,6 +67,15 @@ fn drop_exactly_the_outliers_under_random_faults() {
     assert!(total.outlier_drop_count >= 20 && total.recovery_count > 0, "the seeds miss a path: {total:?}");
 }
 
+/// The second range adds outliers, and both have basic and extended faults.
+#[test]
+fn cut_off_after_the_quorum_under_random_faults() {
+    let run_or_panic = |seed| run_seed(seed).unwrap_or_else(|violation| panic!("{violation}"));
+    let total: Statistics = (160_400..160_600).into_par_iter().chain(240_450..240_550).map(run_or_panic).sum();
+    let path_counts = [total.quorum_cutoff_count, total.late_offer_count, total.grace_offer_count];
+    assert!(path_counts.iter().all(|&n| n >= 20) && total.recovery_count > 0, "the seeds miss a path: {total:?}");
+}
+
 #[test]
 fn keep_promises_with_optimizers_model_changes_and_revocations() {
     let total: Statistics = TRAINING_SEEDS.into_par_iter().map(|seed| run_seed(seed).unwrap()).sum();

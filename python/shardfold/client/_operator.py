@@ -77,6 +77,8 @@ class Operator(Client):
         deadline: Duration | None = None,
         max_overtime: Duration | None = None,
         min_sites: int = 2,
+        quorum: int | None = None,
+        grace: Duration | None = None,
         base: int | None = None,
         optimizer: Optimizer | Literal["none"] | None = None,
         updates: UpdateKind | None = None,
@@ -84,7 +86,8 @@ class Operator(Client):
     ) -> RoundView:
         """Opens the next round for `sites`, or for all. `cutoff` and `deadline` count from the opening.
 
-        `max_overtime` limits how much longer than until the deadline any upload may take.
+        `max_overtime` limits how much longer than until the deadline any upload may take. With a `quorum`,
+        the cutoff comes `grace` after that many sites have offered, unless `cutoff` is earlier.
 
         After a round with an optimizer, name one or "none". After a round of deltas, state `updates`. A round
         of deltas also accepts updates that were trained from up to `max_staleness` commits before `base`.
@@ -95,6 +98,8 @@ class Operator(Client):
             deadline,
             max_overtime,
             min_sites,
+            quorum,
+            grace,
             _build_step_options(optimizer, updates, max_staleness),
         )
         return cast(RoundView, self._call("open_round", options=options, base=base))
@@ -138,19 +143,24 @@ class Operator(Client):
 
     def set_schedule(
         self,
-        every: Duration,
+        every: Duration | None = None,
         sites: Iterable[int] | None = None,
         *,
         cutoff: Duration | None = None,
         deadline: Duration | None = None,
         max_overtime: Duration | None = None,
         min_sites: int = 2,
+        quorum: int | None = None,
+        grace: Duration | None = None,
         base: Literal["latest"] | None = None,
         optimizer: Optimizer | Literal["none"] | None = None,
         updates: UpdateKind | None = None,
         max_staleness: int = 0,
     ) -> None:
-        """Opens a round at most once in `every`. `base="latest"` bases each on the latest committed round."""
+        """Opens a round at most once in `every`. `base="latest"` bases each on the latest committed round.
+
+        With a `quorum` and without `every`, the rounds run back to back.
+        """
         if base not in ("latest", None):
             raise build_argument_error(f"base={base!r}; expected 'latest' or None")
         options = _build_round_options(
@@ -159,6 +169,8 @@ class Operator(Client):
             deadline,
             max_overtime,
             min_sites,
+            quorum,
+            grace,
             _build_step_options(optimizer, updates, max_staleness),
         )
         self._call("set_schedule", every=format_duration(every), options=options, is_base_latest=bool(base))
@@ -231,6 +243,8 @@ def _build_round_options(
     deadline: Duration | None,
     max_overtime: Duration | None,
     min_sites: int,
+    quorum: int | None,
+    grace: Duration | None,
     step_options: dict[str, object],
 ) -> dict[str, object]:
     return {
@@ -239,5 +253,7 @@ def _build_round_options(
         "deadline": format_duration(deadline),
         "max_overtime": format_duration(max_overtime),
         "min_sites": min_sites,
+        "quorum": quorum,
+        "grace": format_duration(grace),
         "optimizer": step_options,
     }

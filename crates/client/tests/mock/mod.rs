@@ -169,6 +169,7 @@ impl MockCluster {
                 kind: RoundKind::Average,
                 base: None,
                 min_sites: 1,
+                quorum: None,
                 opened_at_ms: 0,
                 cutoff_at_ms: 0,
                 deadline_at_ms: 0,

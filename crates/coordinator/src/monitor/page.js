@@ -120,7 +120,8 @@ function drawSlices(slices) {
 function estimateEnd(round) {
   const uploads = round.remaining_ms !== null && `about ${formatDuration(round.remaining_ms)}`;
   if (!round.undecided_count) return uploads ? `in ${uploads}` : "unknown while few bytes arrive";
-  return `after the last offer or the cutoff${uploads ? `; the offered updates need ${uploads}` : ""}`;
+  const events = round.quorum?.reached_at_ms === null ? "the quorum's grace" : "the last offer";
+  return `after ${events} or the cutoff${uploads ? `; the offered updates need ${uploads}` : ""}`;
 }
 
 function describeNextRound({ leader, live_round: round, next_round_at_ms, opening_error }, nowMs) {
@@ -128,6 +129,11 @@ function describeNextRound({ leader, live_round: round, next_round_at_ms, openin
   if (opening_error) return "blocked";
   const time = next_round_at_ms > nowMs && formatTime(next_round_at_ms, nowMs);
   return round ? `after round ${round.summary.round} ends${time ? `, ${time} at the earliest` : ""}` : time || "due";
+}
+
+function describeQuorum({ site_count, grace_ms, reached_at_ms }, nowMs) {
+  const state = reached_at_ms === null ? "not reached" : `reached ${formatTime(reached_at_ms, nowMs)}`;
+  return `${site_count} offers with a grace of ${formatDuration(grace_ms)}; ${state}`;
 }
 
 function describeRefolding(round) {
@@ -146,6 +152,7 @@ function drawTimes(status, nowMs) {
   const times = {
     Opened: round && formatTime(round.summary.opened_at_ms, nowMs),
     Cutoff: round && formatTime(round.cutoff_at_ms, nowMs),
+    Quorum: round?.quorum && describeQuorum(round.quorum, nowMs),
     Deadline: round && formatTime(round.deadline_at_ms, nowMs),
     "Estimated end": round && estimateEnd(round),
     Schedule: schedule ? `every ${formatDuration(schedule.every_ms)}` : "none",

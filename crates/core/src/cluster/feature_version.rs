@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, Command};
 use crate::error::{Error, ErrorCode, Result};
-use crate::protocol::control::RoundChange;
+use crate::protocol::control::{RoundChange, RoundOptions, Schedule};
 use crate::settings::SettingValue;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,11 +47,21 @@ impl FeatureVersion {
     }
 }
 
+impl RoundOptions {
+    /// Returns the feature version below which a node would skip one of these options.
+    pub fn get_feature_version(&self) -> FeatureVersion {
+        if self.quorum.is_some() { FeatureVersion::V7 } else { FeatureVersion::default() }
+    }
+}
+
 impl Command {
     fn get_feature_version(&self) -> FeatureVersion {
         fail::fail_point!("next-release", matches!(self, Self::SetMaxWeight { .. }), |_| FeatureVersion(8));
         match self {
             Self::ChangeRound { change: RoundChange::MarkStateMissing, .. } => FeatureVersion::V4,
+            Self::OpenRound { options, .. } | Self::SetSchedule(Some(Schedule { options, .. })) => {
+                options.get_feature_version()
+            }
             Self::ConfirmRemoval { .. } => FeatureVersion::V5,
             Self::SetContentProof { .. } | Self::RepairModels(_) => FeatureVersion::V6,
             Self::ChangeSettings(values) => {
@@ -89,7 +99,11 @@ impl ClusterState {
 
     /// Fails unless `command` may be logged.
     pub fn check_feature_version(&self, command: &Command) -> Result<()> {
-        let (required, current) = (command.get_feature_version(), self.feature_version);
+        self.require_feature_version(command.get_feature_version())
+    }
+
+    pub(crate) fn require_feature_version(&self, required: FeatureVersion) -> Result<()> {
+        let current = self.feature_version;
         if required <= current {
             return Ok(());
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::groups::{MAX_PASS_SIZE, build_groups};
+use super::quorum::RoundQuorum;
 use super::{Acceptance, ClusterState, FeatureVersion, OfferLimits, Round, check_argument};
 use crate::arithmetic::MAX_WEIGHT;
 use crate::chain::{Offer, RoundShape};
@@ -68,7 +69,9 @@ impl ClusterState {
 
     pub(super) fn set_schedule(&mut self, schedule: Option<Schedule>) -> Result<()> {
         if let Some(schedule) = &schedule {
-            check_argument(schedule.every_ms > 0, || "the schedule's interval must be above 0".into())?;
+            check_argument(schedule.every_ms > 0, || {
+                "the schedule's interval must be above 0; --every 1s runs rounds back to back".into()
+            })?;
             self.build_round(&RoundOptions { optimizer: None, ..schedule.options.clone() })?;
             if let Some(optimizer) = &schedule.options.optimizer {
                 self.check_scheduled_optimizer(optimizer, schedule.is_base_latest)?;
@@ -95,15 +98,20 @@ impl ClusterState {
         self.build_round(&options)
     }
 
-    /// Validates `options` and returns the round that they would open.
-    pub(crate) fn build_round(&self, options: &RoundOptions) -> Result<Round> {
-        let RoundOptions { cutoff_ms, deadline_ms, min_sites, base, pass_size, .. } = *options;
+    pub(crate) fn list_invited_sites(&self, options: &RoundOptions) -> Vec<SiteId> {
         let mut invited: Vec<SiteId> = match &options.sites {
             Some(sites) => sites.clone(),
             None => self.sites.iter().filter(|(_, site)| !site.is_revoked).map(|(&id, _)| id).collect(),
         };
         invited.sort_unstable();
         invited.dedup();
+        invited
+    }
+
+    /// Validates `options` and returns the round that they would open.
+    pub(crate) fn build_round(&self, options: &RoundOptions) -> Result<Round> {
+        let RoundOptions { cutoff_ms, deadline_ms, min_sites, base, pass_size, .. } = *options;
+        let invited = self.list_invited_sites(options);
         for &site in &invited {
             let is_admitted = self.sites.get(&site).is_some_and(|site| !site.is_revoked);
             check_argument(is_admitted, || format!("site {site} is unknown or revoked; run `site add` first"))?;
@@ -165,6 +173,7 @@ impl ClusterState {
             base: options.base,
             update_rules: self.build_update_rules(options),
             min_sites: options.min_sites,
+            quorum: options.quorum.map(|quorum| RoundQuorum::new(quorum, options.cutoff_ms)),
             opened_at_ms: self.applied_at_ms,
             cutoff_at_ms: self.applied_at_ms.saturating_add(options.cutoff_ms),
             deadline_at_ms: self.applied_at_ms.saturating_add(options.deadline_ms),
@@ -239,6 +248,7 @@ impl ClusterState {
             round.first_offer_at_ms.get_or_insert(now_ms);
         }
         round.drop_outliers(self.version);
+        round.update_grace(now_ms, self.resumed_at_ms);
         round.apply_automatic_transitions(now_ms);
         if was_live && !round.is_live() {
             round.ended_at_ms = Some(now_ms);

@@ -24,6 +24,7 @@ mod models;
 mod nodes;
 mod norm_ratio;
 mod position_reports;
+mod quorum;
 mod recovery;
 mod request_results;
 mod retention;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::archives::Archive;
 use super::lost_revocations::LostRevocations;
 use super::models::Models;
+use super::quorum::RoundQuorum;
 use super::setting_changes::{LostSettings, Setting};
 use super::timeline::{TimelineEnd, Timelines};
 use super::{Access, ClusterState, FeatureVersion, Node, Round, Site, UpdateRules};
@@ -69,6 +70,8 @@ pub struct RoundOpening {
     step: Option<Arc<Step>>,
     update_rules: UpdateRules,
     min_sites: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    quorum: Option<RoundQuorum>,
     opened_at_ms: UnixMillis,
     cutoff_at_ms: UnixMillis,
     deadline_at_ms: UnixMillis,
@@ -94,6 +97,7 @@ impl RoundOpening {
                 ..round.update_rules.clone()
             },
             min_sites: round.min_sites,
+            quorum: round.quorum,
             opened_at_ms: round.opened_at_ms,
             cutoff_at_ms: round.cutoff_at_ms,
             deadline_at_ms: round.deadline_at_ms,
@@ -109,6 +113,7 @@ impl RoundOpening {
             step: round.step,
             update_rules: round.update_rules,
             min_sites: round.min_sites,
+            quorum: round.quorum,
             opened_at_ms: round.opened_at_ms,
             cutoff_at_ms: round.cutoff_at_ms,
             deadline_at_ms: round.deadline_at_ms,

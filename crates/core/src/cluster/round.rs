@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::quorum::RoundQuorum;
 use super::{Acceptance, OfferLimits, UpdateRules};
 use crate::chain::{Member, Members, Offer, RoundShape, SumKind, build_chain};
 use crate::digest::Digest;
@@ -14,7 +15,7 @@ use crate::geometry::RoundKind;
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
 use crate::model::{Model, ModelName};
-use crate::protocol::view::{RoundState, SiteOutcome};
+use crate::protocol::view::{QuorumView, RoundState, SiteOutcome};
 use crate::step::Step;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,10 +30,12 @@ pub struct Round {
     #[serde(default)]
     pub update_rules: UpdateRules,
     pub min_sites: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quorum: Option<RoundQuorum>,
     pub opened_at_ms: UnixMillis,
     #[serde(default)]
     pub first_offer_at_ms: Option<UnixMillis>,
-    /// The planned time while the round is open, and the actual time afterwards.
+    /// The planned time while the round is open, which a quorum moves, and the actual time afterwards.
     pub cutoff_at_ms: UnixMillis,
     pub deadline_at_ms: UnixMillis,
     /// The time from the opening to the deadline, before outages extended it.
@@ -286,7 +289,15 @@ impl Round {
     }
 
     pub(super) fn build_late_error(&self, site: SiteId) -> Error {
-        Error::new(ErrorCode::Late, format!("site {site} offered after the cutoff of round {}", self.shape.round))
+        let mut message = format!("site {site} offered after the cutoff of round {}", self.shape.round);
+        if let Some(QuorumView { site_count, grace_ms, .. }) = self.find_cutoff_quorum() {
+            message += &format!(
+                ", which came {} s after its quorum of {site_count} offers; join the next round, and if this repeats, \
+                 ask the operator to raise --grace or --quorum",
+                grace_ms as f64 / 1000.0
+            );
+        }
+        Error::new(ErrorCode::Late, message)
     }
 
     fn check_invitation(&self, site: SiteId) -> Result<()> {
@@ -388,11 +399,11 @@ impl Round {
         if !self.is_live() {
             return;
         }
-        let (member_count, undecided_count) = (self.members.len() as u32, self.count_undecided_sites());
+        let undecided_count = self.count_undecided_sites();
         if undecided_count == 0 {
             self.close(now_ms);
         }
-        let possible_count = member_count - self.dropped_count + undecided_count;
+        let possible_count = self.count_remaining_offers() + undecided_count;
         if possible_count < self.min_sites {
             let reason = format!(
                 "min_sites is {}, but at most {possible_count} of the {} invited sites can be accepted",

@@ -19,6 +19,10 @@ const MIN_RECONNECTION_MS: u64 = 3000;
 const MAX_RECONNECTION_MS: u64 = 20_000;
 const MIN_DEFAULT_OVERTIME_MS: u64 = 5 * 60 * 1000;
 
+pub(super) fn compute_reconnection_ms(outage_ms: u64) -> u64 {
+    outage_ms.clamp(MIN_RECONNECTION_MS, MAX_RECONNECTION_MS)
+}
+
 impl RoundOptions {
     /// By default, a deadline that equals the cutoff requires all bytes by then.
     pub fn get_max_overtime_ms(&self) -> u64 {
@@ -54,8 +58,9 @@ impl Round {
     /// Returns when an open round closes. After an outage that is later than the cutoff, but only for the sites that
     /// were waiting for a leader.
     pub fn get_closing_time(&self) -> UnixMillis {
-        let reconnection_ms = self.outage_ms.clamp(MIN_RECONNECTION_MS, MAX_RECONNECTION_MS);
-        self.cutoff_at_ms.saturating_add(if self.outage_ms > 0 { self.outage_ms + reconnection_ms } else { 0 })
+        let (outage_ms, reconnected_at_ms) = self.split_outages();
+        let extension_ms = if outage_ms > 0 { outage_ms + compute_reconnection_ms(outage_ms) } else { 0 };
+        self.cutoff_at_ms.saturating_add(extension_ms).max(reconnected_at_ms)
     }
 }
 

@@ -6,7 +6,7 @@ use super::live::LiveState;
 use crate::cluster::Round;
 use crate::ids::{NodeName, SiteId};
 use crate::protocol::report::TimeBreakdown;
-use crate::protocol::view::{Explanation, RoundState};
+use crate::protocol::view::{Explanation, QuorumView, RoundState};
 
 /// The most sites or aggregators in one list.
 pub(super) const LISTED_COUNT: usize = 10;
@@ -47,6 +47,23 @@ fn find_last_offer(round: &Round) -> Option<SiteId> {
     (are_all_decided && round.invited.len() > 1 && !member.is_dropped).then_some(site)
 }
 
+fn describe_quorum(round: &Round, undecided_count: usize) -> Option<String> {
+    let QuorumView { site_count, grace_ms, reached_at_ms } = round.build_quorum_view()?;
+    let (offer_count, grace) = (round.count_remaining_offers(), format_seconds(grace_ms));
+    let state = match reached_at_ms.map(|at_ms| format_seconds(at_ms - round.opened_at_ms)) {
+        Some(time) if round.find_cutoff_quorum().is_some() => {
+            format!("was reached after {time}, which set the cutoff {grace} later")
+        }
+        Some(time) => format!("was reached after {time}, less than its grace of {grace} before the cutoff"),
+        None if undecided_count == 0 => "was not reached".into(),
+        None if offer_count as usize + undecided_count < site_count as usize => {
+            format!("is out of reach: it has {offer_count}, and only {undecided_count} more can offer")
+        }
+        None => format!("has {offer_count} so far, and sets the cutoff {grace} after the last"),
+    };
+    Some(format!("The quorum of {site_count} offers {state}."))
+}
+
 /// Returns what the replicated state alone tells.
 pub(super) fn list_logged_findings(round: &Round) -> Vec<String> {
     let mut findings = Vec::new();
@@ -67,6 +84,7 @@ pub(super) fn list_logged_findings(round: &Round) -> Vec<String> {
             _ => format!("The cutoff came after {cutoff}, without an offer from {}.", format_sites(&absent)),
         });
     }
+    findings.extend(describe_quorum(round, undecided.len()));
     let dropped: Vec<SiteId> = round.members.iter().filter(|(_, m)| m.is_dropped).map(|(&site, _)| site).collect();
     if !dropped.is_empty() {
         findings.push(format!("Passes were computed again without the dropped {}.", format_sites(&dropped)));

@@ -63,6 +63,7 @@ fn build_round_record(state: &ClusterState, round: &Round) -> RoundRecord {
         max_staleness: round.update_rules.max_staleness,
         opened_at_ms: round.opened_at_ms,
         cutoff_at_ms: round.cutoff_at_ms,
+        quorum: round.build_quorum_view(),
         ended_at_ms: round.ended_at_ms,
         abort_reason: round.abort_reason.clone(),
         layout_id: round.new_model.clone().unwrap_or_else(|| state.find_model(round.shape.round)).vector.layout_id,

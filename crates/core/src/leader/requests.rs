@@ -273,6 +273,9 @@ impl Leader {
                 respond(Response::Done)
             }
 
+            &Request::CheckFeatureVersion(required) => {
+                state.require_feature_version(required).map(|()| respond(Response::Done))?
+            }
             Request::OpenRound { request_id, options } => {
                 if state.find_opened_round(*request_id).is_none() {
                     check_new_options(state, options, options.base.is_some())?;

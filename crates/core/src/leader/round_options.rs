@@ -8,6 +8,9 @@ use crate::step::{Optimizer, UpdateKind};
 /// Checks the options of `round open` or `schedule set`. `has_base` covers a schedule's base `latest`.
 pub(super) fn check_new_options(state: &ClusterState, options: &RoundOptions, has_base: bool) -> Result<()> {
     state.check_base(options.base)?;
+    if let Some(quorum) = options.quorum {
+        quorum.check_site_count(options.min_sites, state.list_invited_sites(options).len())?;
+    }
     options.optimizer.iter().try_for_each(|optimizer| state.check_unstepped_globs(optimizer))?;
     let message = describe_invalid_staleness(options, has_base).or_else(|| describe_omission(state, options));
     message.map_or(Ok(()), |message| Err(Error::new(ErrorCode::InvalidArgument, message)))

@@ -57,6 +57,7 @@ fn describe_logged_round(round: &Round) -> LiveRound {
     LiveRound {
         summary: build_round_summary(round),
         cutoff_at_ms: round.cutoff_at_ms,
+        quorum: round.build_quorum_view(),
         deadline_at_ms: round.deadline_at_ms,
         invited_count: round.invited.len() as u32,
         undecided_count: round.iterate_undecided_sites().count() as u32,

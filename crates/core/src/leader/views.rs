@@ -47,6 +47,7 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
         opened_at_ms: round.opened_at_ms,
         first_offer_at_ms: round.first_offer_at_ms,
         cutoff_at_ms: round.cutoff_at_ms,
+        quorum: round.build_quorum_view().map(Box::new),
         deadline_at_ms: round.deadline_at_ms,
         max_overtime_ms: round.max_overtime_ms,
         ended_at_ms: round.ended_at_ms,

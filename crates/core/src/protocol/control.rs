@@ -18,6 +18,7 @@ use super::records::{ActionRecord, RoundRecord, SignedReceipt};
 use super::report::{AggregatorReport, SiteReport};
 use super::view::{ClusterStatus, Download, Explanation, NodeStatus, RoundSummary, RoundView, SiteInfo, SiteView};
 use crate::chain::{Offer, SumName};
+use crate::cluster::FeatureVersion;
 use crate::digest::Digest;
 use crate::download::order::Ticket;
 use crate::error::Error;
@@ -89,6 +90,8 @@ pub enum Request {
     // Operators.
     /// One attempt of an operator's change. Every attempt with the ID of `tag` gets the result of the first logged one.
     Tagged { tag: RequestTag, request: Box<Request> },
+    /// Precedes a request with a field that an earlier release would skip. Replies `Done` if the cluster has this version.
+    CheckFeatureVersion(FeatureVersion),
     /// Replies `Round`.
     OpenRound { request_id: u64, options: RoundOptions },
     /// Opens a publish round, of `RoundKind::PublishF32` if `is_f32`. Replies `Round`.
@@ -322,6 +325,15 @@ pub struct RoundOptions {
     /// How many commits before `base` a delta may have been trained from.
     #[serde(default)]
     pub max_staleness: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quorum: Option<Quorum>,
+}
+
+/// The cutoff comes `grace_ms` after `site_count` sites have an offer that is not dropped, unless it comes earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Quorum {
+    pub site_count: u32,
+    pub grace_ms: u64,
 }
 
 impl RoundOptions {

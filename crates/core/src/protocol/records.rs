@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::metadata::Position;
-use super::view::RoundState;
+use super::view::{QuorumView, RoundState};
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode};
 use crate::geometry::{RoundKind, VectorSpec};
@@ -55,6 +55,8 @@ pub struct RoundRecord {
     pub max_staleness: u32,
     pub opened_at_ms: UnixMillis,
     pub cutoff_at_ms: UnixMillis,
+    #[serde(default)]
+    pub quorum: Option<QuorumView>,
     pub ended_at_ms: Option<UnixMillis>,
     pub abort_reason: Option<String>,
     pub layout_id: Digest,

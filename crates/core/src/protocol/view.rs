@@ -79,6 +79,8 @@ pub struct RoundView {
     /// The round has no sites, and commits the result and the optimizer state of `base` again.
     pub is_rollback: bool,
     pub min_sites: u32,
+    #[serde(default)]
+    pub quorum: Option<Box<QuorumView>>,
     pub opened_at_ms: UnixMillis,
     pub first_offer_at_ms: Option<UnixMillis>,
     pub cutoff_at_ms: UnixMillis,
@@ -102,6 +104,14 @@ pub struct RoundView {
     /// The number of Adam steps in the optimizer state that this round imports from an archive.
     #[serde(default)]
     pub imported_step_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuorumView {
+    pub site_count: u32,
+    pub grace_ms: u64,
+    /// The start of the grace.
+    pub reached_at_ms: Option<UnixMillis>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -294,6 +304,8 @@ pub struct LiveRound {
     pub summary: RoundSummary,
     pub cutoff_at_ms: UnixMillis,
     pub deadline_at_ms: UnixMillis,
+    #[serde(default)]
+    pub quorum: Option<QuorumView>,
     pub invited_count: u32,
     /// The invited sites that can still offer.
     pub undecided_count: u32,

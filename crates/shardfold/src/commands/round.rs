@@ -7,7 +7,7 @@ use serde_json::json;
 use shardfold_config::{parse_duration, parse_site_list};
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::ids::{RoundId, SiteId};
-use shardfold_core::protocol::control::{RoundChange, RoundOptions, Schedule};
+use shardfold_core::protocol::control::{Quorum, RoundChange, RoundOptions, Schedule};
 use shardfold_core::protocol::view::{RoundState, RoundView};
 
 use super::optimizer::OptimizerArguments;
@@ -17,6 +17,9 @@ use crate::output::CommandResult;
 
 const DEFAULT_CUTOFF: Duration = Duration::from_secs(5 * 60);
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(20 * 60);
+const DEFAULT_GRACE: Duration = Duration::from_secs(30);
+/// A restore skips one round number for each interval, so this is no shorter.
+const BACK_TO_BACK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The alias keeps clap from reading a `Vec` as a repeated option.
 type SiteList = Vec<SiteId>;
@@ -86,6 +89,12 @@ pub struct RoundArguments {
     /// Abort the round if fewer sites are accepted
     #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
     min_sites: u32,
+    /// Do not wait for absent sites: refuse offers --grace after this many sites have offered, unless --cutoff is earlier
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    quorum: Option<u32>,
+    /// How long the other sites can still offer once --quorum is reached [default: 30s]
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+    grace: Option<Duration>,
     /// Sites per pass [default: chosen from the site count]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     pass_size: Option<u32>,
@@ -110,6 +119,22 @@ pub fn resolve_round_times(
     (cutoff.as_millis() as u64, deadline.unwrap_or(default_deadline).as_millis() as u64)
 }
 
+pub fn resolve_quorum(site_count: Option<u32>, grace: Option<Duration>) -> Result<Option<Quorum>, Error> {
+    if site_count.is_none() && grace.is_some() {
+        return Err(Error::new(
+            ErrorCode::InvalidArgument,
+            "grace needs a quorum, the number of offers that starts it",
+        ));
+    }
+    Ok(site_count.map(|site_count| Quorum { site_count, grace_ms: grace.unwrap_or(DEFAULT_GRACE).as_millis() as u64 }))
+}
+
+/// Returns a schedule's interval. With a quorum, rounds run back to back by default.
+pub fn resolve_interval(every: Option<Duration>, has_quorum: bool) -> Result<Duration, Error> {
+    let message = "a schedule needs an interval (--every), or a quorum (--quorum) to run rounds back to back";
+    every.or(has_quorum.then_some(BACK_TO_BACK_INTERVAL)).ok_or_else(|| Error::new(ErrorCode::InvalidArgument, message))
+}
+
 impl RoundArguments {
     fn build_options(self, base: Option<RoundId>, every: Option<Duration>) -> Result<RoundOptions, Error> {
         let (cutoff_ms, deadline_ms) = resolve_round_times(self.cutoff, self.deadline, every);
@@ -119,6 +144,7 @@ impl RoundArguments {
             deadline_ms,
             max_overtime_ms: self.max_overtime.map(|overtime| overtime.as_millis() as u64),
             min_sites: self.min_sites,
+            quorum: resolve_quorum(self.quorum, self.grace)?,
             base,
             pass_size: self.pass_size,
             ..self.optimizer.build_round_options()?
@@ -128,11 +154,12 @@ impl RoundArguments {
 
 #[derive(Subcommand)]
 pub enum ScheduleCommand {
-    /// Open a round at a fixed interval, replacing any earlier schedule (operator)
+    /// Open rounds at a fixed interval or back to back, replacing any earlier schedule (operator)
     Set {
-        /// The least time between two openings; a round never opens before the previous one ends
+        /// The least time between two openings; a round never opens before the previous one ends [default with
+        /// --quorum: 1s, which runs rounds back to back]
         #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
-        every: Duration,
+        every: Option<Duration>,
         #[command(flatten)]
         options: Box<RoundArguments>,
         /// Refuse updates that were not trained from the latest committed round
@@ -184,11 +211,11 @@ pub fn get_abort_error(view: &RoundView) -> Option<Error> {
 
 pub async fn run_schedule_command(command: ScheduleCommand, context: &Context) -> CommandResult {
     let schedule = match command {
-        ScheduleCommand::Set { every, options, base } => Some(Schedule {
-            every_ms: every.as_millis() as u64,
-            options: options.build_options(None, Some(every))?,
-            is_base_latest: base.is_some(),
-        }),
+        ScheduleCommand::Set { every, options, base } => {
+            let every = resolve_interval(every, options.quorum.is_some())?;
+            let options = options.build_options(None, Some(every))?;
+            Some(Schedule { every_ms: every.as_millis() as u64, options, is_base_latest: base.is_some() })
+        }
         ScheduleCommand::Clear => None,
     };
     context.create_client()?.set_schedule(schedule.clone()).await?;

@@ -20,6 +20,12 @@ pub fn format_round(view: &RoundView) -> String {
     let has_sites = view.kind == RoundKind::Average && !view.is_rollback;
     if has_sites {
         lines.push(format!("  cutoff    after {}", format_offset(view.cutoff_at_ms)));
+        lines.extend(view.quorum.as_ref().map(|quorum| {
+            let state = quorum
+                .reached_at_ms
+                .map_or("not reached".into(), |at_ms| format!("reached after {}", format_offset(at_ms)));
+            format!("  quorum    {}; {state}", format_quorum(quorum.site_count, quorum.grace_ms))
+        }));
         lines.push(format!("  deadline  after {}", format_offset(view.deadline_at_ms)));
         lines.extend(view.max_overtime_ms.map(|time_ms| format!("  overtime  at most {}", format_millis(time_ms))));
     }
@@ -46,6 +52,10 @@ pub fn format_round(view: &RoundView) -> String {
     }));
     lines.extend(view.abort_reason.as_deref().map(|reason| format!("  aborted   {}", sanitize_text(reason))));
     lines.join("\n")
+}
+
+fn format_quorum(site_count: u32, grace_ms: u64) -> String {
+    format!("{site_count} with a grace of {}", format_millis(grace_ms))
 }
 
 pub fn format_round_kind(kind: RoundKind, is_rollback: bool) -> String {
@@ -122,10 +132,14 @@ pub fn format_stragglers(stragglers: &[Straggler]) -> Option<String> {
 pub fn format_schedule(schedule: Option<&Schedule>) -> String {
     let Some(Schedule { every_ms, options, is_base_latest }) = schedule else { return "Schedule: none".to_owned() };
     format!(
-        "Schedule: every {}, sites {}, cutoff {}, deadline {}, overtime {}, at least {} sites, {}{}{}",
+        "Schedule: every {}, sites {}, cutoff {}{}, deadline {}, overtime {}, at least {} sites, {}{}{}",
         format_millis(*every_ms),
         options.sites.as_deref().map_or_else(|| "all".to_owned(), format_sites),
         format_millis(options.cutoff_ms),
+        options
+            .quorum
+            .map(|quorum| format!(", quorum {}", format_quorum(quorum.site_count, quorum.grace_ms)))
+            .unwrap_or_default(),
         format_millis(options.deadline_ms),
         format_millis(options.get_max_overtime_ms()),
         options.min_sites,

@@ -19,7 +19,7 @@ use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{DiskId, Holder, TimelineId, Version};
 use shardfold_core::leader::{Leader, Step};
-use shardfold_core::protocol::control::Request;
+use shardfold_core::protocol::control::{Quorum, Request};
 use shardfold_core::settings::NodeSpec;
 
 use crate::config::get_aggregator_name;
@@ -67,6 +67,7 @@ pub fn run_seed(seed: u64) -> std::result::Result<Statistics, String> {
 fn run_events(seed: u64) -> Statistics {
     let (mut config, mut random) = (Config { seed, ..Config::default() }, Pcg64Mcg::seed_from_u64(seed));
     (config.round_options.cutoff_ms, config.settings.keep_rounds) = (config.round_options.deadline_ms, None);
+    config.round_options.quorum = seed.is_multiple_of(3).then_some(Quorum { site_count: 1, grace_ms: 0 });
     // With many slices, rounds become cold early.
     (config.tensors[0].1, config.slice_count) = (400, if random.random_bool(0.3) { 400 } else { 4 });
     let (genesis, history) = (config.build_genesis(), Arc::new(MemoryHistory::default()));

@@ -68,6 +68,10 @@ impl Generator {
             optimizer: self.choose(&[None, Some(optimizer)]),
             is_optimizer_disabled: true,
             max_staleness: self.choose_number(0) as u32,
+            quorum: self.choose_option(1000).map(|grace_ms| crate::protocol::control::Quorum {
+                site_count: self.choose_number(1) as u32,
+                grace_ms,
+            }),
             ..Default::default()
         }
     }
