@@ -60,6 +60,11 @@ pub enum Fault {
         process: Process,
         duration: u64,
     },
+    /// Pauses the sites with these `indexes` at once, as when their region fails.
+    SiteOutage {
+        indexes: Vec<usize>,
+        duration: u64,
+    },
     /// Blocks the traffic from `process` to `peers`, and back unless `is_one_way`.
     Partition {
         process: Process,
@@ -213,6 +218,12 @@ impl Simulation {
                 }
                 self.permit_process_failure(process);
                 self.events.pause_process(process, duration);
+            }
+            Fault::SiteOutage { indexes, duration } => {
+                for process in indexes.into_iter().map(Process::Site) {
+                    self.permit_process_failure(process);
+                    self.events.pause_process(process, duration);
+                }
             }
             Fault::Partition { process, peers, is_one_way, duration } => {
                 self.permit_process_failure_for(process, duration);

@@ -1,7 +1,8 @@
 //! The leader's decisions with real fold engines. All durations are in virtual time, so they are exact.
 
+use rayon::prelude::*;
 use shardfold_core::layout::LaneType;
-use shardfold_simulator::{Config, Damage, Fault, MILLISECOND, SECOND, Simulation};
+use shardfold_simulator::{Config, Damage, Fault, MILLISECOND, Process, SECOND, Simulation};
 
 const SITE_COUNT: u64 = 256;
 const LANE_COUNT: u64 = 4096;
@@ -129,7 +130,7 @@ fn bound_the_cost_of_a_lost_aggregator_or_leader() {
 fn move_slices_away_from_a_link_that_degrades_during_the_round() {
     let rates = vec![INGRESS_RATE; AGGREGATOR_COUNT];
     let mut simulation = start_cluster(build_config(0, rates.clone(), INGRESS_RATE / 3));
-    let processes = vec![shardfold_simulator::Process::Aggregator(5)];
+    let processes = vec![Process::Aggregator(5)];
     simulation.schedule_fault(20 * SECOND, Fault::SlowLinks { processes, factor: 5, duration: 3600 * SECOND });
     let ratio = measure_round_seconds(&mut simulation) / compute_lower_bound_seconds(&rates);
     assert!(ratio <= 1.3, "ratio {ratio}");
@@ -142,4 +143,29 @@ fn give_slices_back_to_an_aggregator_that_returns_early_in_the_round() {
     simulation.schedule_fault(SECOND, Fault::CrashAggregator { index: 1, damage: Damage::None, duration: 20 * SECOND });
     let ratio = measure_round_seconds(&mut simulation) / compute_lower_bound_seconds(&rates);
     assert!(ratio <= 1.4, "ratio {ratio}");
+}
+
+/// A round of about 40 s. An aggregator serves 160 sites at a time, so the lost ones span several site ranges.
+#[test]
+fn bound_the_cost_of_an_outage_of_many_sites_at_any_fleet_size() {
+    let cases = [200, 1800].map(|site_count| [None, Some(25), Some(55)].map(|percent| (site_count, percent)));
+    cases.as_flattened().par_iter().for_each(|&(site_count, first_lost_percent)| {
+        let mut config = Config { uplink_rates: vec![1000; site_count], slice_count: 2, ..Config::default() };
+        (config.ingress_rates, config.tensors) = (vec![site_count as u64 * 128 / 40; 2], vec![(LaneType::F32, 64)]);
+        (config.settings.site_timeout_ms, config.limits.upload_connection_limit) = (30_000, 160);
+        let fault_free = measure_round_seconds(&mut start_cluster(config.clone()));
+        let is_lost = |index: &usize| match first_lost_percent {
+            Some(percent) => (percent..percent + 45).contains(&(100 * index / site_count)),
+            None => index % 20 < 9,
+        };
+        let mut simulation = start_cluster(config);
+        let indexes: Vec<_> = (0..site_count).filter(is_lost).collect();
+        simulation.schedule_fault(8 * SECOND, Fault::SiteOutage { indexes, duration: 3600 * SECOND });
+        let id = simulation.run_round(1200 * SECOND);
+        let round = simulation.get_state().get_round(id).unwrap();
+        let seconds = (round.ended_at_ms.unwrap() - round.opened_at_ms) as f64 / 1000.0;
+        println!("{site_count} sites, from {first_lost_percent:?}: {seconds} s instead of {fault_free} s");
+        assert!(round.get_manifest().is_some() && round.dropped_count as usize > site_count / 3);
+        assert!(seconds <= fault_free + 60.0, "{seconds} s with site_count={site_count}");
+    });
 }

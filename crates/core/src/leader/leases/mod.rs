@@ -1,12 +1,14 @@
 //! Decides which sites are dropped and which aggregators are unreachable, from the aggregators' clocks (`core::lease`)
 //! and the sites' heartbeats.
 
+mod common_cause;
 mod deadline;
 mod reachability;
 mod silence;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::common_cause::RecentReturns;
 use self::deadline::select_conclusive;
 use super::aggregators::{AggregatorIndex, Aggregators};
 use super::clock::Clock;
@@ -51,6 +53,8 @@ type DropCause = (ErrorCode, String);
 struct SiteRecord {
     /// `None` until the site has found this leader.
     heartbeat_at: Option<u64>,
+    /// Since when its heartbeat has been overdue.
+    missing_since: Option<u64>,
     /// When it last sent a payload to any aggregator.
     progressed_at: u64,
     bytes_sent: u64,
@@ -138,13 +142,16 @@ pub(super) struct SiteMonitor {
     /// When an aggregator that many sites or peers could not reach was last receiving at a normal rate.
     congested_at: u64,
     records: BTreeMap<SiteId, SiteRecord>,
+    recent_returns: RecentReturns,
+    /// The site timeout that `recent_returns` justify.
+    min_timeout_ms: u64,
     /// For how long each site has delayed the round.
     lag_ms: BTreeMap<SiteId, u64>,
     /// The sites that delay a pass now.
     pub awaited_sites: Vec<SiteId>,
     /// The sites from which needed bytes have stopped arriving.
     pub suspects: Vec<SiteId>,
-    /// So many sites are missing at once that the site timeout is prolonged.
+    /// The cluster may be why sites are missing, so the site timeout is prolonged.
     pub is_delay_common: bool,
 }
 
@@ -212,8 +219,7 @@ impl SiteMonitor {
         if aggregators.can_replicate() {
             causes = review.collect_late_sites(&self.records, self.is_delay_common);
         }
-        causes
-            .extend(self.records.iter().filter_map(|(&site, record)| Some((site, review.find_timeout(site, record)?))));
+        causes.extend(self.collect_timeouts(&review));
         let faults = iterate_current_reports(aggregators, clock.get_now()).flat_map(|(_, progress)| &progress.faults);
         for (site, cause) in faults.filter(|(site, _)| self.records.contains_key(site)) {
             causes.insert(*site, (ErrorCode::DroppedBadData, cause.clone()));

@@ -2,22 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use super::{
-    DropCause, FEW_SITES_DIVISOR, Limits, Observation, Review, SiteMonitor, SiteRecord, iterate_current_reports,
-};
+use super::common_cause::{COMMON_DELAY_FACTOR, DelayFactors, MIN_GROUP_SITE_COUNT};
+use super::{DropCause, Limits, Observation, Review, SiteMonitor, SiteRecord, iterate_current_reports};
 use crate::error::ErrorCode;
 use crate::ids::SiteId;
-use crate::lease::{REPLY_TIMEOUT, are_others_responsive};
-use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS};
+use crate::lease::REPLY_TIMEOUT;
+use crate::protocol::report::MIN_REPORTED_WAIT_MS;
 
 /// The least `site_timeout` for a site from which no node receives. A healthy site loses a few seconds to each lost poll.
 const MIN_ABSENT_TIMEOUT_MS: u64 = 5000;
 /// The least one for any other site, so that it can report an unreachable aggregator first.
 const MIN_PRESENT_TIMEOUT_MS: u64 = 10_000;
-/// The timeout is this many times longer while the cluster may be the cause of a silence.
-const COMMON_DELAY_FACTOR: usize = 4;
-/// Before the deadline, each this many missing sites beyond a few add one timeout, if that is longer.
-const SITES_PER_TIMEOUT: usize = 16;
 
 impl Limits {
     pub(in crate::leader) fn get_timeout_ms(&self) -> u64 {
@@ -41,48 +36,44 @@ impl SiteMonitor {
     pub(super) fn advance_timeouts(&mut self, review: &Review) {
         let (now, can_accept) = (review.clock.get_now(), review.aggregators.can_replicate());
         let elapsed_ms = now - std::mem::replace(&mut self.reviewed_at, now);
-        let cluster_factor = review.compute_cluster_factor(&self.records);
-        self.is_delay_common = cluster_factor > 1;
-        let factor = cluster_factor.max(review.compute_queue_factor());
+        let factors = DelayFactors::new(review, &self.records);
+        let factor = factors.cluster_factor.max(review.compute_queue_factor());
         let are_calls_delayed = review.aggregators.are_calls_delayed(now);
         for (&site, record) in &mut self.records {
+            self.recent_returns.record_presence(review, record);
             if can_accept {
-                review.advance_site_timeouts(site, record, elapsed_ms, factor, are_calls_delayed);
+                review.advance_site_timeouts(site, record, elapsed_ms, factor, &factors, are_calls_delayed);
             } else {
                 (record.absent_ms, record.silent_ms) = (0, 0);
             }
         }
+        self.min_timeout_ms =
+            self.recent_returns.compute_min_timeout_ms(review, factors.missing_count).max(factors.min_timeout_ms);
+        self.is_delay_common = factors.cluster_factor > 1 || self.min_timeout_ms > review.limits.get_timeout_ms();
+    }
+
+    pub(super) fn collect_timeouts(&self, review: &Review) -> BTreeMap<SiteId, DropCause> {
+        let absent_timeout_ms = review.limits.site_timeout_ms.max(MIN_ABSENT_TIMEOUT_MS).max(self.min_timeout_ms);
+        let silent_timeout_ms = review.limits.get_timeout_ms().max(self.min_timeout_ms);
+        // The timeout of a site that failed before its turn has run since its last heartbeat.
+        let absent = self.records.iter().filter(|(_, record)| record.absent_ms >= absent_timeout_ms);
+        // Aggregators wait for only one site range at a time, so an outage must not cost a wait for each range.
+        let is_outage = absent.clone().count() >= MIN_GROUP_SITE_COUNT;
+        let needed = absent.skip_while(|(_, record)| !record.is_suspect());
+        let needed = needed.filter(|(_, record)| is_outage || record.is_suspect());
+        let silent = self.records.iter().filter(|(_, record)| record.silent_ms >= silent_timeout_ms);
+        let timeouts = silent.map(|entry| (entry, false)).chain(needed.map(|entry| (entry, true)));
+        timeouts.map(|((&site, record), is_absent)| (site, review.describe_timeout(site, record, is_absent))).collect()
     }
 }
 
 impl Review<'_> {
-    /// Returns how many times longer an observer's timeout is. The more sites it misses at once, the less probable it
-    /// is that each has failed, and the longer their return takes.
-    fn compute_timeout_factor(&self, responsive_count: usize, expected_count: usize) -> u64 {
-        let surplus_count = expected_count.saturating_sub(responsive_count + expected_count / FEW_SITES_DIVISOR);
-        let factor = if are_others_responsive(responsive_count, expected_count) { 1 } else { COMMON_DELAY_FACTOR };
-        factor.max(if self.has_deadline_passed() { 0 } else { surplus_count / SITES_PER_TIMEOUT }) as u64
-    }
-
-    fn compute_aggregator_factor(&self, report: &LeaseReport) -> u64 {
-        self.compute_timeout_factor(report.responsive_count as usize, report.expected_count as usize)
-    }
-
-    /// Returns the timeout factor of the leader or of the median aggregator, whichever is higher.
-    fn compute_cluster_factor(&self, records: &BTreeMap<SiteId, SiteRecord>) -> u64 {
-        let median_factor = self
-            .aggregators
-            .compute_median(|_, progress| Some(self.compute_aggregator_factor(&progress.leases) as f64));
-        let present = records.values().filter(|record| record.is_present(self.limits, self.clock.get_now()));
-        self.compute_timeout_factor(present.count(), records.len()).max(median_factor.unwrap_or(1.0) as u64)
-    }
-
     /// Returns how many timeouts a reconnection takes on the slowest current path. Any site may share that path's queue,
     /// and TCP can then delay even its handshakes for so long that no node has measured its own round trip.
     fn compute_queue_factor(&self) -> u64 {
         let reports = iterate_current_reports(self.aggregators, self.clock.get_now());
         let reconnection_ms = reports.map(|(_, progress)| progress.leases.current_reconnection_ms).max().unwrap_or(0);
-        reconnection_ms.div_ceil(self.limits.get_timeout_ms()).clamp(1, COMMON_DELAY_FACTOR as u64)
+        reconnection_ms.div_ceil(self.limits.get_timeout_ms()).clamp(1, COMMON_DELAY_FACTOR)
     }
 
     /// Returns whether the site reports an aggregator that many others cannot reach either. Dropping most sites for a
@@ -127,6 +118,7 @@ impl Review<'_> {
         record: &mut SiteRecord,
         elapsed_ms: u64,
         mut factor: u64,
+        factors: &DelayFactors,
         are_calls_delayed: bool,
     ) {
         let observations = self.get_observations(site);
@@ -135,10 +127,12 @@ impl Review<'_> {
             record.is_responsive = self.is_site_responsive(site);
             // Without the leader, a site can neither learn its targets nor report a failed path.
             if are_calls_delayed || record.is_responsive && !record.is_present(self.limits, self.clock.get_now()) {
-                factor = factor.max(COMMON_DELAY_FACTOR as u64);
+                factor = factor.max(COMMON_DELAY_FACTOR);
             }
             let max_absent_ms = if record.is_responsive { REPLY_TIMEOUT.as_millis() as u64 } else { u64::MAX };
-            record.absent_ms = max_absent_ms.min(record.absent_ms + elapsed_ms / factor);
+            let aggregator_factor = observations.iter().map(|o| factors.get_aggregator_factor(o.aggregator)).min();
+            let counted_ms = elapsed_ms / factor.max(aggregator_factor.unwrap_or(1));
+            record.absent_ms = max_absent_ms.min(record.absent_ms + counted_ms);
             // A site's own uploads can starve its connection to the leader, so the shortest wait stands in for `bytes_sent`.
             if let Some(silent_ms) =
                 observations.iter().map(|o| o.wait.silent_ms).min().filter(|_| record.is_responsive)
@@ -147,7 +141,7 @@ impl Review<'_> {
             }
         }
         let compute_silence_ms = |observation: &Observation| {
-            let factor = factor.max(self.compute_aggregator_factor(observation.report));
+            let factor = factor.max(factors.get_aggregator_factor(observation.aggregator));
             let counted_ms = (record.silent_ms + elapsed_ms / factor).max(MIN_REPORTED_WAIT_MS);
             self.compute_own_silence_ms(record, observation).min(counted_ms)
         };
@@ -156,15 +150,10 @@ impl Review<'_> {
         record.stalled_aggregators = stalled.map(|observation| observation.aggregator).collect();
     }
 
-    pub(super) fn find_timeout(&self, site: SiteId, record: &SiteRecord) -> Option<DropCause> {
+    fn describe_timeout(&self, site: SiteId, record: &SiteRecord, is_absent: bool) -> DropCause {
         let timeout_ms = self.limits.site_timeout_ms;
-        // The timeout of a site that failed before its turn has run since its last heartbeat.
-        let is_absent = record.absent_ms >= timeout_ms.max(MIN_ABSENT_TIMEOUT_MS) && record.is_suspect();
-        if !is_absent && record.silent_ms < self.limits.get_timeout_ms() {
-            return None;
-        }
         let mut indexes = self.get_observations(site).iter().map(|observation| observation.aggregator);
-        Some(match indexes.find(|index| !is_absent && record.unreachable_since.contains_key(index)) {
+        match indexes.find(|index| !is_absent && record.unreachable_since.contains_key(index)) {
             Some(index) => {
                 let spec = &self.aggregators[index].spec;
                 (ErrorCode::DroppedUnreachable, format!("it cannot reach {} at {}", spec.name, spec.public_address))
@@ -173,6 +162,6 @@ impl Review<'_> {
                 (ErrorCode::DroppedUnreachable, "it reaches aggregators, but not the leading coordinator".into())
             }
             None => (ErrorCode::DroppedSilent, format!("it sent nothing for site_timeout ({timeout_ms} ms)")),
-        })
+        }
     }
 }

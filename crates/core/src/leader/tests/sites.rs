@@ -1,5 +1,7 @@
 //! Targets, suspects and drops.
 
+use std::collections::BTreeMap;
+
 use super::*;
 use crate::leader::Topic;
 use crate::protocol::report::{LeaseReport, SiteWait};
@@ -172,16 +174,104 @@ fn restart_timers_and_extend_deadline_after_time_without_a_leader() {
     assert!(harness.fixture.get_round().deadline_at_ms >= deadline_at_ms + 120_000);
 }
 
+/// The leader admits `return_rate` further sites in each second, and the aggregator waits for the last in that queue.
 #[test]
-fn keep_sites_that_do_not_reach_an_overloaded_leader_until_the_deadline() {
-    let mut harness = Harness::new(1000, 2, 2);
+fn keep_sites_that_queue_for_an_overloaded_leader_until_the_deadline() {
+    for (first_count, return_rate) in [(64, 1), (600, 1), (64, 0)] {
+        let mut harness = Harness::new(1300, 2, 2);
+        harness.start_round(None);
+        let drop_seconds = if return_rate > 0 { 600 } else { 120 };
+        harness.run_scripted(drop_seconds + 3, |harness, elapsed_ms| {
+            assert!(elapsed_ms > 1000 * (drop_seconds - 8) || harness.list_drops().is_empty(), "{elapsed_ms} ms");
+            harness.send_heartbeats(2..=first_count + return_rate * elapsed_ms / 1000);
+            harness.set_silence(0, &[1], elapsed_ms);
+        });
+        assert_eq!(harness.list_drops()[0], (1, ErrorCode::DroppedSilent));
+    }
+}
+
+/// Returns the seconds until all `lost_sites` are dropped. Each aggregator has a range of 64 sites, and waits for the
+/// lost ones in it.
+fn measure_outage_seconds(harness: &mut Harness, lost_sites: &[u64]) -> u64 {
+    let mut awaited_since = BTreeMap::new();
+    for seconds in 1..200 {
+        let uploading: Vec<_> = harness.fixture.get_round().iterate_uploading_sites().map(|site| site.0).collect();
+        let is_lost = |site: &u64| lost_sites.binary_search(site).is_ok();
+        let Some(start) = uploading.iter().position(is_lost) else {
+            let expected: Vec<_> = lost_sites.iter().map(|&site| (site, ErrorCode::DroppedSilent)).collect();
+            assert_eq!(harness.list_drops(), expected);
+            return seconds - 1;
+        };
+        let range = &uploading[start..uploading.len().min(start + 64)];
+        let build_wait = |site| {
+            let silent_ms = 1000 * (seconds - *awaited_since.entry(site).or_insert(seconds - 1));
+            SiteWait { site: SiteId(site), silent_ms, ..SiteWait::default() }
+        };
+        let waits: Vec<_> = range.iter().copied().filter(is_lost).map(build_wait).collect();
+        let (expected_count, responsive_count) = (range.len() as u32, (range.len() - waits.len()) as u32);
+        for Script { progress, .. } in &mut harness.scripts {
+            progress.first_needed_site = Some(SiteId(range[0]));
+            progress.leases =
+                LeaseReport { expected_count, responsive_count, waits: waits.clone(), ..Default::default() };
+        }
+        harness.send_heartbeats(uploading.iter().copied().filter(|site| !is_lost(site)));
+        harness.run_for(1000);
+    }
+    panic!("only {} sites were dropped", harness.list_drops().len());
+}
+
+/// Sites 1 to 116 of 200 are accepted.
+fn start_half_accepted_round() -> Harness {
+    let mut harness = Harness::new(200, 2, 2);
     harness.start_round(None);
-    harness.run_scripted(720, |harness, elapsed_ms| {
-        assert!(elapsed_ms > 600_000 || harness.list_drops().is_empty(), "{elapsed_ms} ms");
-        harness.send_heartbeats(2..=64);
+    harness.finish_pass(3);
+    assert_eq!(harness.fixture.get_round().accepted_count, 116);
+    harness
+}
+
+#[test]
+fn drop_the_sites_of_an_outage_together_after_one_timeout_at_any_fleet_size() {
+    for site_count in [20, 200, 3000] {
+        let contiguous: Vec<u64> = (site_count / 4 + 1..=site_count * 7 / 10).collect();
+        let interleaved = (1..=site_count).filter(|site| site % 20 < 18 && site % 2 == 1).collect();
+        for lost_sites in [contiguous, interleaved] {
+            let mut harness = Harness::new(site_count, 2, 2);
+            harness.start_round(None);
+            let seconds = measure_outage_seconds(&mut harness, &lost_sites);
+            assert!((30..=38).contains(&seconds), "{seconds} s with site_count={site_count}");
+        }
+    }
+}
+
+#[test]
+fn drop_the_last_sites_within_two_timeouts_once_the_others_are_accepted() {
+    for (last_lost_site, expected_seconds) in [(200, 45..=50), (190, 30..=35)] {
+        let seconds = measure_outage_seconds(&mut start_half_accepted_round(), &Vec::from_iter(117..=last_lost_site));
+        assert!(expected_seconds.contains(&seconds), "{seconds} s");
+    }
+}
+
+#[test]
+fn keep_the_timeout_of_an_outage_while_a_few_other_sites_restart() {
+    let mut harness = Harness::new(3000, 2, 2);
+    harness.start_round(None);
+    harness.run_scripted(32, |harness, elapsed_ms| {
+        harness.send_heartbeats(if elapsed_ms > 28_000 { 1201 } else { 1211 }..=3000);
         harness.set_silence(0, &[1], elapsed_ms);
     });
-    assert_eq!(harness.list_drops(), [(1, ErrorCode::DroppedSilent)]);
+    assert_eq!(harness.list_drops()[0], (1, ErrorCode::DroppedSilent));
+}
+
+#[test]
+fn keep_the_sites_of_an_outage_longer_while_only_the_leader_misses_most_live_sites() {
+    let mut harness = start_half_accepted_round();
+    harness.scripts[1].progress.leases.responsive_ranges = vec![(SiteId(161), SiteId(190))];
+    harness.run_scripted(122, |harness, elapsed_ms| {
+        assert!(elapsed_ms > 110_000 || harness.list_drops().is_empty(), "{elapsed_ms} ms");
+        harness.send_heartbeats(191..=200);
+        harness.set_silence(0, &[160], elapsed_ms);
+    });
+    assert_eq!(harness.list_drops(), [(160, ErrorCode::DroppedSilent)]);
 }
 
 #[test]
