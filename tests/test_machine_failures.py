@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from tests.faults.stored_sums import list_holder_pairs
 from tests.support.command import EXIT_ABORTED, wait_until
 from tests.support.disks import flip_bit, flip_bits, restore_disk, save_disk
 from tests.support.network import DIRECTIONS
@@ -289,6 +290,21 @@ def test_round_waits_while_both_holders_are_unreachable(create_cluster, workload
     assert cluster.show_round(round_number)["state"] == "closed"
     cluster.start_nodes(*stopped_nodes)
     workload.check_commit(cluster, round_number, submits)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_schedule_continues_while_both_holders_stay_down(create_cluster, workload, fault):
+    cluster = create_cluster()
+    round_number, submits = start_half_accepted_round(cluster, workload)
+    cluster.run_command("schedule", "set", every="1s", cutoff="2m", deadline="20m").expect_success()
+    # A stopped site keeps the round from committing before the fault.
+    submits[6].send_signal(signal.SIGSTOP)
+    for node in wait_until(lambda: list_holder_pairs(cluster, round_number), "a slice with two holders")[0]:
+        fail_node(cluster, node, fault)
+    submits[6].send_signal(signal.SIGCONT)
+    submits[6].wait_for_exit().expect_error(EXIT_ABORTED, "no holder of slice")
+    cluster.run_command("round", "next", after=round_number).expect_success()
+    workload.check_commit(cluster, round_number + 1, workload.start_submits(cluster, round_number + 1))
 
 
 def test_round_aborts_when_both_copies_are_lost(create_cluster, workload):

@@ -35,6 +35,15 @@ def list_copies(cluster: Cluster, round_number: int) -> list[dict]:
     return copies
 
 
+def list_holder_pairs(cluster: Cluster, round_number: int) -> list[list[str]]:
+    """Returns the holders of each slice of the round that has sealed sums on exactly two aggregators."""
+    holders: dict[str, set[str]] = {}
+    for node in cluster.list_nodes("aggregator"):
+        for path in cluster.get_data_directory(node).glob(f"sums/round-{round_number}-slice-*"):
+            holders.setdefault(path.name.split("-")[3], set()).add(node)
+    return [sorted(nodes) for _, nodes in sorted(holders.items()) if len(nodes) == 2]
+
+
 def parse_result_slices(paths: Iterable[Path]) -> list[list[int]]:
     """Returns the round and the slice of each result file in `paths`, sealed or not."""
     matches = (_RESULT_PATH.search(str(path).replace("/work/round-", "/sums/round-")) for path in paths)

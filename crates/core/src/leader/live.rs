@@ -22,6 +22,8 @@ const OFFER_PAUSE_MS: u64 = 250;
 const SPOOLED_OFFER_PAUSE_MS: u64 = 50;
 /// A copy can be on its way between two reports, so a sum counts as lost only after this long.
 const LOSS_CONFIRMATION_MS: u64 = 5000;
+/// A round waits this many site timeouts for a holder of its accepted sum.
+const HOLDER_TIMEOUT_FACTOR: u64 = 2;
 
 pub(super) struct LiveState {
     pub round: RoundId,
@@ -49,6 +51,8 @@ pub(super) struct LiveState {
     is_first_burst: bool,
     deadline_reviewed_at: u64,
     input_missing_since: Option<u64>,
+    /// Since when a slice of the accepted sum has had no holder that is up, while a new round could commit.
+    holders_down_since: Option<u64>,
     pub step_inputs: Option<Acceptance>,
     /// As in `RoundAssignment`.
     pub is_norm_checked: bool,
@@ -84,6 +88,7 @@ impl LiveState {
             is_first_burst: !is_inherited,
             deadline_reviewed_at: now,
             input_missing_since: None,
+            holders_down_since: None,
             step_inputs: load_step_inputs(state, round),
             is_norm_checked: false,
             unchecked_site: None,
@@ -229,6 +234,28 @@ impl LiveState {
             format!("base round {}", name.round)
         };
         Some(format!("every copy of slice {slice} of {sum} is lost"))
+    }
+
+    /// Returns the reason to abort, once a slice of the accepted sum has long had no holder that is up. Accepted sites
+    /// may have left, so the sum cannot be computed again. The round waits while its successor would have to wait too:
+    /// for a second failure domain, or for a holder of the base round.
+    pub fn find_holder_timeout(
+        &mut self,
+        round: &Round,
+        aggregators: &Aggregators,
+        site_timeout_ms: u64,
+        now: u64,
+    ) -> Option<String> {
+        let find_unavailable_key = |input: &Option<Acceptance>| {
+            let is_unavailable = |&(key, digest): &_| aggregators.iterate_valid_copies(key, digest).next().is_none();
+            input.iter().flat_map(iterate_digests).find(is_unavailable).map(|(key, _)| key)
+        };
+        let key = find_unavailable_key(&round.acceptance)
+            .filter(|_| aggregators.can_replicate() && find_unavailable_key(&self.step_inputs).is_none());
+        self.holders_down_since = key.map(|_| self.holders_down_since.unwrap_or(now));
+        let (slice, waited_ms) = (key?.slice, now - self.holders_down_since?);
+        (waited_ms >= HOLDER_TIMEOUT_FACTOR * site_timeout_ms && !aggregators.is_any_unknown())
+            .then(|| format!("no holder of slice {slice} of the accepted partial sum has been up for {waited_ms} ms"))
     }
 
     /// Extends the deadline while a slice has no working owner or replica. Returns the deadline to log, if any:

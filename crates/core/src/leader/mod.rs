@@ -395,13 +395,15 @@ impl Leader {
         let live = self.live.as_mut().expect("a live round has a live state");
         let poll_ms = compute_site_poll_ms(state);
         let extension = live.review_deadline(round, &self.aggregators, poll_ms, now);
-        let abort_reason =
-            live.find_lost_input(round, &self.aggregators, now).or_else(|| self.replication.find_divergence(id));
         let limits = leases::Limits {
             site_timeout_ms: leases::compute_site_timeout_ms(state, &self.aggregators),
             deadline_at_ms: live.deadline_at_ms,
             poll_ms,
         };
+        let abort_reason = live
+            .find_lost_input(round, &self.aggregators, now)
+            .or_else(|| live.find_holder_timeout(round, &self.aggregators, limits.get_timeout_ms(), now))
+            .or_else(|| self.replication.find_divergence(id));
         let drops = live.sites.evaluate_sites(round, &mut self.aggregators, &limits, &self.clock);
         if let Some(deadline_at_ms) = extension {
             self.propose(ProposalId::Extend, Command::ExtendDeadline { round: id, deadline_at_ms });

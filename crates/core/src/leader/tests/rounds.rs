@@ -115,6 +115,21 @@ fn wait_for_unreachable_checkpoint_and_abort_only_when_it_is_known_lost() {
 }
 
 #[test]
+fn abort_two_site_timeouts_after_the_last_holder_of_the_checkpoint_was_up() {
+    let mut harness = Harness::new(4, 4, 1);
+    harness.start_round(Some(1));
+    harness.finish_pass(1);
+    for (are_holders_silent, duration_ms, is_live) in
+        [(true, 55_000, true), (false, 1000, true), (true, 60_000, true), (true, 4000, false)]
+    {
+        harness.scripts.iter_mut().for_each(|script| script.is_silent = are_holders_silent && !script.sums.is_empty());
+        harness.run_for(duration_ms);
+        assert_eq!(harness.fixture.get_round().is_live(), is_live, "duration_ms={duration_ms}");
+    }
+    assert!(harness.fixture.get_round().abort_reason.as_ref().unwrap().contains("no holder of slice 0"));
+}
+
+#[test]
 fn keep_old_round_until_every_reader_of_a_site_releases_it() {
     let (mut harness, identity) = (Harness::new(2, 2, 2), get_site_identity(1));
     harness.fixture.commit(Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(1)) });
