@@ -81,6 +81,24 @@ def test_deadline_grows_by_the_outage_and_not_by_the_idle_time(cluster, workload
     assert 0 < extension_seconds < time.monotonic() - failed_at + 1
 
 
+def test_outage_starts_no_earlier_than_the_round_despite_stale_clock_files(cluster, workload):
+    coordinators = cluster.list_nodes("coordinator")
+    time.sleep(2)
+    paths = [cluster.get_data_directory(node) / "clock" for node in coordinators]
+    contents = {path: path.read_bytes() for path in paths}
+    time.sleep(10)
+    opened_at = time.monotonic()
+    round_number = cluster.open_round(deadline="20m")
+    cluster.kill_nodes(*coordinators)
+    for path, content in contents.items():
+        path.write_bytes(content)
+    cluster.start_nodes(*coordinators)
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+    shown = cluster.show_round(round_number)
+    extension_seconds = (shown["deadline_at_ms"] - shown["opened_at_ms"]) / 1000 - 20 * 60
+    assert 0 < extension_seconds < time.monotonic() - opened_at + 1
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["restart", "pause"])
 def test_outage_across_the_cutoff_makes_no_waiting_site_late(cluster, workload, signal_number):
     round_number = cluster.open_round([1, 2, 3], cutoff="6s")

@@ -1,6 +1,7 @@
 """P1 and P3: whatever a client was told survives the loss of all unsynced writes on every node."""
 
 import contextlib
+import time
 
 import pytest
 
@@ -24,7 +25,7 @@ def images(cluster):
 
 
 def test_commits_acceptances_and_revocations_survive_a_power_loss(cluster, images, workload):
-    """One test covers all three, so that parallel tests need no more than six loop devices."""
+    """One test covers all cases, so that parallel tests need no more than six loop devices."""
     nodes = cluster.list_nodes()
     for stopped_node in cluster.list_nodes("aggregator"):
         round_number = cluster.open_round()
@@ -49,6 +50,17 @@ def test_commits_acceptances_and_revocations_survive_a_power_loss(cluster, image
     images.cut_power(*nodes)
     images.start_nodes(*nodes)
     cluster.run_command("round", "list", site=4).expect_error(EXIT_REFUSED, "revoked")
+
+    # Only the outage extends a round, and not the time since the kernel last wrote the `clock` files.
+    round_number = cluster.open_round([1], deadline="20m")
+    time.sleep(15)
+    failed_at = time.monotonic()
+    images.cut_power(*nodes)
+    images.start_nodes(*nodes)
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number, [1]))
+    shown = cluster.show_round(round_number)
+    extension_seconds = (shown["deadline_at_ms"] - shown["opened_at_ms"]) / 1000 - 20 * 60
+    assert 0 < extension_seconds < time.monotonic() - failed_at + 7
 
     # The fault itself works: a file without an fsync is lost.
     cluster.kill_nodes(nodes[0])

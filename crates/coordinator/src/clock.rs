@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use shardfold_config::sync_directory;
 use shardfold_core::ids::UnixMillis;
 use shardfold_core::protocol::metadata::ClusterTime;
 
@@ -20,6 +21,8 @@ use crate::storage::{decode_record, encode_record};
 const CLOCK_FILE: &str = "clock";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 const STORE_INTERVAL: Duration = Duration::from_millis(250);
+/// A power loss makes an outage seem up to this much longer.
+const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
 pub fn get_wall_time() -> UnixMillis {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as UnixMillis
@@ -156,6 +159,27 @@ impl ClusterClock {
                 tracing::debug!("cannot write {}: {error}", self.path.display());
             }
             tokio::time::sleep(STORE_INTERVAL).await;
+        }
+    }
+
+    /// Syncs the file while `is_round_live`, because only a live round's timers depend on the length of an outage.
+    /// A slow sync does not delay `store_periodically`.
+    pub async fn sync_periodically(&self, is_round_live: impl Fn() -> bool) {
+        let mut is_name_synced = false;
+        loop {
+            tokio::time::sleep(SYNC_INTERVAL).await;
+            if !is_round_live() {
+                continue;
+            }
+            let path = self.path.clone();
+            let sync = move || {
+                File::open(&path)?.sync_data()?;
+                path.parent().filter(|_| !is_name_synced).map_or(Ok(()), sync_directory)
+            };
+            match tokio::task::spawn_blocking(sync).await {
+                Ok(Err(error)) => tracing::debug!("cannot sync {}: {error}", self.path.display()),
+                _ => is_name_synced = true,
+            }
         }
     }
 

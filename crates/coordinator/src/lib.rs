@@ -95,6 +95,7 @@ async fn run_raft_node(
     trust_disk: bool,
 ) -> anyhow::Result<()> {
     let raft = raft_node.start_raft(trust_disk).await?;
+    let is_round_live = || raft_node.storage.machine.read_state().get_live_round().is_some();
     let result = tokio::select! {
         result = raft_node.control_elections(raft) => result,
         result = service.lead_when_elected(raft) => result,
@@ -102,6 +103,7 @@ async fn run_raft_node(
         () = raft_node.probe_disk(raft, data_directory) => Ok(()),
         () = raft_node.follow_clock() => Ok(()),
         () = raft_node.clock.store_periodically() => Ok(()),
+        () = raft_node.clock.sync_periodically(is_round_live) => Ok(()),
         () = raft_node.request_handovers() => Ok(()),
     };
     consensus::get_metrics(raft).running_state?;

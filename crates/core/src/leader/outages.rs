@@ -29,11 +29,17 @@ pub(super) struct PendingResumption {
 
 impl Leader {
     /// Tells a new leader where its predecessor stopped. Call it before the first tick or request.
-    pub fn resume_service(&mut self, state: &ClusterState, resumption: Resumption) {
+    pub fn resume_service(&mut self, state: &ClusterState, mut resumption: Resumption) {
         let detected_at_ms = self.clock.get_wall_time();
         if let Some(pending) = &mut self.pending_resumption {
             pending.detected_at_ms = detected_at_ms;
         } else if self.live.is_some() || resumption.clock_offset_ms != state.clock_offset_ms {
+            // The record of the last service is synced only during a round, so a power loss can leave an older one.
+            if let Some(round) = state.get_live_round() {
+                let step_ms = resumption.clock_offset_ms - state.clock_offset_ms;
+                let opened_at_ms = round.opened_at_ms.saturating_add_signed(step_ms);
+                resumption.served_until_ms = resumption.served_until_ms.max(opened_at_ms);
+            }
             let deadline_at_ms = state.get_live_round().map(|round| round.deadline_at_ms);
             self.pending_resumption = Some(PendingResumption { resumption, detected_at_ms, deadline_at_ms });
             self.has_urgent_work = true;
