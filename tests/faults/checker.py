@@ -347,12 +347,25 @@ class _Checker:
         if outcome.state == "committed":
             for site in sorted(on_time_sites - set(outcome.accepted)):
                 yield Violation("availability", f"healthy site {site} was dropped: {outcome}")
-        elif len(on_time_sites) >= opened.min_sites and not self.select_records(Abort, round=outcome.round):
+        elif len(on_time_sites) >= opened.min_sites and not self.is_abort_permitted(opened, outcome):
             yield Violation("availability", f"round {outcome.round} aborted: {outcome}")
         for submit in submits:
             is_answer = submit.exit_code in (0, EXIT_REFUSED, EXIT_ABORTED)
             if not is_answer and not self.was_killed(submit) and not self.has_changed_file(submit):
                 yield Violation("availability", f"a site got no answer: {submit}")
+
+    def is_abort_permitted(self, opened: Open, outcome: Observation) -> bool:
+        """The operator asked for it, or two aggregators' machines were failing for two site timeouts."""
+        failures = self.list_failures(opened.start, outcome.end, opened.start, only_disks=False)
+        aggregator_failures = [failure for failure in failures if not _is_coordinator(failure[0])]
+        return bool(self.select_records(Abort, round=outcome.round)) or any(
+            self.get_machine(first_node) != self.get_machine(second_node)
+            and min(first_end, second_end, outcome.end) - max(first_start, second_start, opened.start)
+            >= 2 * self.settings.site_timeout_seconds
+            for (first_node, first_start, first_end), (second_node, second_start, second_end) in (
+                itertools.combinations(aggregator_failures, 2)
+            )
+        )
 
     def has_changed_file(self, submit: Submit) -> bool:
         return submit.exit_code == EXIT_USAGE and bool(

@@ -22,13 +22,21 @@ from tests.faults.history import (
     Settings,
     StoredCopies,
 )
-from tests.faults.machine_faults import BASIC_KINDS, FAILURE_KINDS, PARTIAL_RESTORE, FaultInjector, FaultPlan
+from tests.faults.machine_faults import (
+    BASIC_KINDS,
+    FAILURE_KINDS,
+    HOLDER_OUTAGE,
+    PARTIAL_RESTORE,
+    FaultInjector,
+    FaultPlan,
+)
 from tests.faults.recorder import Recorder
 from tests.faults.sites import (
     ON_TIME_WEIGHTS,
     RoundEvents,
     SitePlan,
     choose_site_plans,
+    freeze_region,
     make_site_late,
     run_site,
 )
@@ -62,6 +70,7 @@ class Options:
     rollbacks, model changes and revocations, which a partial restore needs. With `overtime_seconds`,
     the cutoff and the deadline are `NEAR_DEADLINE_MS` after the opening.
     With `has_late_site`, each round has a site that only that deadline can drop.
+    With `has_site_outage`, 45% of the sites freeze together in each round.
     With `has_cache`, readers are offered an HTTP cache that has faults of its own.
     """
 
@@ -80,6 +89,7 @@ class Options:
     has_training: bool = False
     overtime_seconds: int | None = None
     has_late_site: bool = False
+    has_site_outage: bool = False
     has_cache: bool = False
 
     def list_kinds(self) -> list[str]:
@@ -158,12 +168,13 @@ class _Harness:
         if self.options.failpoints:
             self.cluster.environment["FAILPOINTS"] = self.options.failpoints
         host_count = self.options.host_count
+        may_lose_two = self.options.has_training or HOLDER_OUTAGE in self.options.list_kinds()
         self.cluster.create(
             model_path,
             SITES,
             aggregators=AGGREGATORS_PER_HOST * host_count
             if host_count
-            else generator.choice([4, 5] if self.options.has_training else [3, 4, 5]),
+            else generator.choice([4, 5] if may_lose_two else [3, 4, 5]),
             aggregators_per_domain=AGGREGATORS_PER_HOST if host_count else None,
             coordinators=generator.choice([3, 3, 5]),
             slices=generator.choice(self.options.slice_counts),
@@ -217,6 +228,8 @@ class _Harness:
         )
         if self.options.has_late_site:
             make_site_late(generator, site_plans)
+        if self.options.has_site_outage:
+            freeze_region(generator, site_plans)
         limits = {"deadline": "20m"}
         if self.options.overtime_seconds:
             is_cutoff_timed, cutoff_ms = True, NEAR_DEADLINE_MS

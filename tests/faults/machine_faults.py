@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from tests.faults.history import HistoryWriter, Incident, MachineFault, Repair
-from tests.faults.stored_sums import parse_result_slices
+from tests.faults.stored_sums import list_holder_pairs, parse_result_slices
 from tests.support.clocks import find_faketime
 from tests.support.cluster import Cluster, format_options
 from tests.support.command import Process, wait_until
@@ -57,14 +57,18 @@ DEGRADATION_KINDS = ("slow-link", "hung-disk", "clock-step")
 MEMBERSHIP_KINDS = ("duplicate", "replace-coordinator", "rollback")
 # All coordinators get old disks, and the aggregators with the later state return only after the round.
 PARTIAL_RESTORE = "partial-restore"
+# Both holders of an accepted slice stop, or all coordinators restart with old `clock` files.
+HOLDER_OUTAGE, STALE_CLOCKS = "holder-outage", "stale-clocks"
 ALL_KIND_WEIGHTS = _FAILURE_WEIGHTS | dict.fromkeys(
-    [*DEGRADATION_KINDS, *MEMBERSHIP_KINDS, PARTIAL_RESTORE], 2
+    [*DEGRADATION_KINDS, *MEMBERSHIP_KINDS, PARTIAL_RESTORE, HOLDER_OUTAGE, STALE_CLOCKS], 2
 )
 _DISK_EFFECTS = {
     **dict.fromkeys(["wipe", "restore", "replace", "replace-coordinator"], "lost"),
     **dict.fromkeys(["flip", "flip-and-restart"], "corrupt"),
 }
 _LEADER_PAUSE_SECONDS = 3
+# Longer than a round waits for the holders, at the harness's default site timeout.
+_HOLDER_OUTAGE_SECONDS = 30
 _PARTITION_KINDS = ("partition", "site-partition", "peer-partition")
 _NETWORK_KINDS = (*_PARTITION_KINDS, "reset", "slow-link")
 _FAILPOINT_KINDS = ("failpoint", "hung-disk")
@@ -142,6 +146,8 @@ class FaultInjector:
         self._snapshots: dict[str, Path] = {}
         self._coordinator_snapshots: dict[str, Path] = {}
         self._duplicate: Process | None = None
+        self._stopped_holders: list[str] = []
+        self._clock_files: dict[str, bytes] = {}
         self._corrupt_node = ""
         self._flipped_bits: list[FlippedBit] = []
         self._damaged_paths: list[Path] = []
@@ -171,8 +177,10 @@ class FaultInjector:
             steps = ["write", "fsync"] if role == "aggregator" else ["before-log-sync"]
             detail = f"{role}-{generator.choice(steps)}={generator.choice([5, 12])}*off->pause"
         duration_seconds = generator.choice([generator.uniform(0, 0.5), generator.uniform(0.5, 8), None])
-        if kind == "cluster-restart":
+        if kind in ("cluster-restart", STALE_CLOCKS):
             duration_seconds = generator.uniform(0, 3)
+        elif kind == HOLDER_OUTAGE:
+            duration_seconds = _HOLDER_OUTAGE_SECONDS
         elif kind in ("kill-after-commit", "rollback", PARTIAL_RESTORE):
             duration_seconds = None
         elif len(self.hosts) == 2 and duration_seconds is None:
@@ -190,6 +198,9 @@ class FaultInjector:
             self._coordinator_snapshots = save_coordinators(self.cluster)
         elif plan.kind == PARTIAL_RESTORE:
             self._start = time.time()
+        elif plan.kind == STALE_CLOCKS and not self._clock_files:
+            for node in self._list_affected_nodes(plan):
+                self._clock_files[node] = (self.cluster.get_data_directory(node) / "clock").read_bytes()
         elif plan.kind in _FAILPOINT_KINDS:
             self._start = time.time()
             self.cluster.kill_nodes(plan.node)
@@ -238,6 +249,15 @@ class FaultInjector:
                 self._signal_nodes(plan, signal.SIGSTOP)
         elif plan.kind == "cluster-restart":
             cluster.kill_nodes(*cluster.list_nodes())
+        elif plan.kind == HOLDER_OUTAGE:
+            self._stopped_holders = self._wait_for_holders()
+            cluster.kill_nodes(*self._stopped_holders)
+        elif plan.kind == STALE_CLOCKS:
+            cluster.kill_nodes(*self._list_affected_nodes(plan))
+            for coordinator in self._clock_files.keys() & self._list_affected_nodes(plan):
+                (cluster.get_data_directory(coordinator) / "clock").write_bytes(
+                    self._clock_files[coordinator]
+                )
         if _DISK_EFFECTS.get(plan.kind) == "corrupt":
             generator = random.Random(plan.seed)
             bits = flip_bits(cluster.get_data_directory(node), generator, generator.choice([0.0, 0.5, 1.0]))
@@ -334,6 +354,19 @@ class FaultInjector:
                 if "failpoint" not in panic:
                     self.history.add_record(Incident(f"{path.parent.name} {panic}", time.time()))
 
+    def _wait_for_holders(self) -> list[str]:
+        """Returns the holders of a slice once the live round has an accepted sum, or none if it ends."""
+
+        def find_holders() -> list[list[str]]:
+            live_round = self.cluster.get_status().get("live_round")
+            if not live_round:
+                return [[]]
+            number = live_round["round"]
+            is_accepted = self.cluster.show_round(number)["accepted"]
+            return list_holder_pairs(self.cluster, number) if is_accepted else []
+
+        return wait_until(find_holders, "an accepted sum")[0]
+
     def _record_lost_disk(self, node: str) -> None:
         """Kills `node`, and lists the sealed sums that the caller is about to destroy."""
         self.cluster.kill_nodes(node)
@@ -394,6 +427,8 @@ class FaultInjector:
     def _list_affected_nodes(self, plan: FaultPlan) -> list[str]:
         if plan.kind in HOST_KINDS:
             return next((nodes for nodes in self.hosts if plan.node in nodes), [plan.node])
-        if plan.kind == "rollback":
+        if plan.kind == HOLDER_OUTAGE:
+            return self._stopped_holders
+        if plan.kind in ("rollback", STALE_CLOCKS):
             return self.cluster.list_nodes("coordinator")
         return self.cluster.list_nodes() if plan.kind in ("cluster-restart", PARTIAL_RESTORE) else [plan.node]

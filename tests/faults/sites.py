@@ -63,6 +63,16 @@ def make_site_late(generator: random.Random, plans: list[SitePlan]) -> None:
     plans[index] = replace(plans[index], behaviour=behaviour, upload_seconds=3600)
 
 
+def freeze_region(generator: random.Random, plans: list[SitePlan]) -> None:
+    """Freezes 45% of the sites, with consecutive IDs, at the same time in their uploads."""
+    count = len(plans) * 45 // 100
+    start = generator.randrange(len(plans) - count + 1)
+    for index in range(start, start + count):
+        plans[index] = replace(
+            plans[index], behaviour="freeze", start_delay_seconds=0, upload_seconds=3, fault_delay_seconds=1.5
+        )
+
+
 def run_site(recorder: Recorder, round_number: int, plan: SitePlan, events: RoundEvents) -> None:
     behaviour = plan.behaviour
 

@@ -222,6 +222,20 @@ CASES = {
     ),
     "dead site dropped": ({**WITHOUT_SITE_3, "fault": SiteFault("die", 2, 3, 205, None)}, set()),
     "abort without cause": (ABORTED, {"availability"}),
+    "abort without both holders": (
+        {
+            **ABORTED,
+            "fault": MachineFault("holder-outage", ["aggregator-0", "aggregator-1"], "intact", 201, 225),
+        },
+        set(),
+    ),
+    "abort soon after both holders failed": (
+        {
+            **ABORTED,
+            "fault": MachineFault("holder-outage", ["aggregator-0", "aggregator-1"], "intact", 210, 240),
+        },
+        {"availability"},
+    ),
     "abort by the operator": ({**ABORTED, "abort": Abort(2, 215, 216)}, set()),
     "node crash": ({"incident": Incident("a exited by itself", 205)}, {"availability"}),
 }

@@ -7,9 +7,11 @@ from tests.faults.harness import Options, record_history
 from tests.faults.history import MachineFault, read_history
 from tests.faults.machine_faults import (
     DEGRADATION_KINDS,
+    HOLDER_OUTAGE,
     HOST_KINDS,
     MEMBERSHIP_KINDS,
     PARTIAL_RESTORE,
+    STALE_CLOCKS,
     is_kind_supported,
 )
 
@@ -28,6 +30,9 @@ CASES = {
     "resumed copies": Options(8, failpoints="tls-record-limit=return(256)", **FORWARDED),
     "unequal aggregators": Options(9, round_count=2, ingress_rates=("500kB/s", "4MB/s", "8MB/s")),
     "late site": Options(21, round_count=3, overtime_seconds=3600, has_late_site=True),
+    "site outage": Options(22, round_count=2, has_site_outage=True),
+    "holder outage": Options(23, round_count=2, upload_seconds=4, kinds=(HOLDER_OUTAGE,)),
+    "stale clocks": Options(24, round_count=4, kinds=(STALE_CLOCKS,)),
     "two hosts": Options(10, round_count=4, host_count=2, kinds=HOST_KINDS),
     "three hosts": Options(11, round_count=4, host_count=3, kinds=HOST_KINDS),
     "cache": Options(14, round_count=4, has_cache=True),

@@ -21,6 +21,8 @@ use crate::quorum::ExpectedCutoff;
 
 /// No `site_timeout` of a seed is shorter.
 const MIN_DROP_PAUSE: u64 = 2 * SECOND;
+/// An aggregator is down after this long without a report.
+const REPORT_TIMEOUT: u64 = 2 * SECOND;
 
 #[derive(Default)]
 struct RoundHistory {
@@ -50,6 +52,8 @@ pub(crate) struct History {
     losses: BTreeMap<SumKey, BTreeMap<usize, u64>>,
     /// When the process of each incarnation started.
     pub start_times: BTreeMap<Incarnation, u64>,
+    /// The first and the last time of each aggregator's latest series of reports to a current leader.
+    report_times: BTreeMap<usize, (u64, u64)>,
     pub overloaded_until: u64,
     /// The end of the last election, or of the last pause of a leader.
     pub outage_end: u64,
@@ -72,6 +76,11 @@ impl History {
 
     pub fn record_readiness(&mut self, round: RoundId, site: SiteId, now_ms: u64) {
         self.rounds.entry(round).or_default().ready_times_ms.entry(site).or_insert(now_ms);
+    }
+
+    pub fn record_report(&mut self, index: usize, now: u64) {
+        let (first_time, last_time) = self.report_times.entry(index).or_insert((now, now));
+        (*first_time, *last_time) = (if now - *last_time < REPORT_TIMEOUT { *first_time } else { now }, now);
     }
 
     pub fn record_overload(&mut self, duration: u64) {
@@ -193,6 +202,10 @@ impl Simulation {
             }
             (Command::RemoveNode { node, .. }, Ok(_)) => self.discard_aggregator(parse_aggregator_index(node)),
             (Command::EvictRounds { .. }, Ok(_)) => self.statistics.cold_round_count += 1,
+            (Command::Abort { reason, .. }, Ok(_)) if reason.starts_with("no holder") => {
+                let acceptance = previous.as_ref().and_then(|round| round.acceptance.as_ref());
+                self.check_holder_timeout(acceptance.expect("the round has an accepted sum"));
+            }
             (Command::Abort { reason, .. }, Ok(_)) => {
                 assert!(self.config.may_lose_all_copies, "a round aborted although faults spared a copy: {reason}");
             }
@@ -343,6 +356,20 @@ impl Simulation {
     pub(crate) fn check_download(&self, download: &Download) {
         let digests: Vec<Digest> = download.slices.iter().map(|slice| slice.digest).collect();
         assert_eq!(digests, self.history.rounds[&download.name.round].result_digests, "P1: a reader got a mix");
+    }
+
+    /// Some slice of `acceptance` has no copy on an aggregator that has been reporting to the leader.
+    fn check_holder_timeout(&mut self, acceptance: &Acceptance) {
+        let is_available = |slice| {
+            let key = SumKey { name: acceptance.name, slice: SliceIndex(slice) };
+            self.history.report_times.iter().any(|(&index, &(first_time, last_time))| {
+                // A holder may return while the abort is being logged.
+                let is_reporting = (first_time + REPORT_TIMEOUT..last_time + REPORT_TIMEOUT).contains(&self.events.now);
+                is_reporting && self.aggregators[index].disk.has_intact_copy(key)
+            })
+        };
+        assert!(!(0..acceptance.slices.len() as u32).all(is_available), "a round aborted while its holders were up");
+        self.statistics.holder_timeout_count += 1;
     }
 
     /// What a site is told must already be in the log. The checks of later entries keep it true.

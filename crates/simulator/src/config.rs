@@ -50,6 +50,8 @@ pub struct Config {
     pub has_outliers: bool,
     /// Adds slow links, hung disks, overloads, clock steps, and replaced, cloned and restored nodes.
     pub has_extended_faults: bool,
+    /// Adds outages of many sites and of both holders of a checkpoint, and power losses of the coordinators.
+    pub has_outages: bool,
     /// Adds optimizer rounds, rollbacks, model changes and revocations.
     pub has_training: bool,
     /// How many rounds run before the faults start.
@@ -103,6 +105,7 @@ impl Default for Config {
             has_norm_limit: false,
             has_outliers: false,
             has_extended_faults: false,
+            has_outages: false,
             has_training: false,
             history_round_count: 0,
             is_traced: false,
@@ -181,6 +184,7 @@ impl Config {
             has_update_rules: seed / 10_000 % 2 == 1,
             has_norm_limit: seed / 20_000 % 2 == 1,
             has_outliers: seed / 80_000 % 2 == 1,
+            has_outages: seed / 320_000 % 2 == 1,
             has_training: seed / 2000 % 2 == 1,
             ..defaults
         };

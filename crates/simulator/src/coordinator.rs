@@ -63,7 +63,7 @@ pub(crate) struct ControlPlane {
     pub backup: Option<ClusterState>,
     /// The next leader's wall clock minus the virtual time, which is the cluster clock.
     pub wall_offset_ms: u64,
-    served_until_ms: u64,
+    pub served_until_ms: u64,
     coordinators: BTreeMap<u64, Coordinator>,
     uncommitted: VecDeque<(u64, Command, Proposer)>,
     callbacks: BTreeMap<u64, (Process, Callback)>,
@@ -329,6 +329,11 @@ impl Simulation {
     fn handle_call(&mut self, term: u64, call: Rc<Call>, may_wait: bool) {
         if term != self.control.term && is_linearizable(&call.request) {
             return self.follow_step(term, call, Step::Respond(Response::NotLeader(None)));
+        }
+        if let (Request::Report(_), Process::Aggregator(index)) = (&call.request, call.caller)
+            && term == self.control.term
+        {
+            self.history.record_report(index, self.events.now);
         }
         let now_ms = self.get_leader_time(term);
         let age_ms = self.events.get_now_ms() - call.attempt.sent_after_ms;

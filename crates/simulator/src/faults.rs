@@ -3,22 +3,27 @@
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use shardfold_core::chain::SumKey;
+use shardfold_core::cluster::Acceptance;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{DiskId, RoundId};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::view::SiteOutcome;
 
 use crate::Simulation;
-use crate::config::get_site_id;
+use crate::config::{get_site_id, parse_aggregator_index};
 use crate::disk::Disk;
 use crate::events::{MILLISECOND, Process, SECOND};
 
 pub(crate) const MAX_FAULT_DURATION: u64 = 16 * SECOND;
+/// Longer than any seed's round waits for the holders of its accepted sum.
+pub(crate) const MAX_OUTAGE_DURATION: u64 = 60 * SECOND;
 /// For how long a deposed leader may keep answering.
 pub(crate) const MAX_STALE_DURATION: u64 = 3 * SECOND;
 /// Twice the least time after which a single silent site is dropped.
 const MAX_OVERLOAD_DURATION: u64 = 10 * SECOND;
 const MAX_SLOW_UPLINK_DURATION: u64 = 90 * SECOND;
+/// Coordinators sync their record of service this often during a round.
+const CLOCK_SYNC_INTERVAL_MS: u64 = 1000;
 /// An aggregator reports a disk that hangs for this long as failing.
 const DISK_HANG_TIMEOUT: u64 = 5 * SECOND;
 
@@ -63,6 +68,14 @@ pub enum Fault {
     /// Pauses the sites with these `indexes` at once, as when their region fails.
     SiteOutage {
         indexes: Vec<usize>,
+        duration: u64,
+    },
+    /// Crashes both holders of the first slice of the live round's accepted sum, if it has one.
+    HolderOutage {
+        duration: u64,
+    },
+    /// All coordinators restart with their last synced record of service, which may precede the live round.
+    CoordinatorPowerLoss {
         duration: u64,
     },
     /// Blocks the traffic from `process` to `peers`, and back unless `is_one_way`.
@@ -129,7 +142,22 @@ impl Simulation {
         self.random.random_range(0..limit)
     }
 
+    fn draw_outage(&mut self) -> Fault {
+        match self.random.random_range(0..4) {
+            0 => {
+                let site_count = self.sites.len();
+                let indexes = (0..site_count).choose_multiple(&mut self.random, site_count * 45 / 100);
+                Fault::SiteOutage { indexes, duration: self.draw_duration() }
+            }
+            1 => Fault::CoordinatorPowerLoss { duration: self.draw_duration() },
+            _ => Fault::HolderOutage { duration: self.random.random_range(0..MAX_OUTAGE_DURATION - SECOND) },
+        }
+    }
+
     fn draw_random_fault(&mut self) -> Fault {
+        if self.config.has_outages && self.random.random_bool(0.3) {
+            return self.draw_outage();
+        }
         let (aggregator_count, site_count) = (self.aggregators.len(), self.sites.len());
         let (index, site) = (self.random.random_range(0..aggregator_count), self.random.random_range(0..site_count));
         let (duration, is_one_way) = (self.draw_duration(), self.random.random_bool(0.5));
@@ -224,6 +252,23 @@ impl Simulation {
                     self.permit_process_failure(process);
                     self.events.pause_process(process, duration);
                 }
+            }
+            Fault::HolderOutage { duration } => {
+                let acceptance = self.get_state().get_live_round().and_then(|round| round.acceptance.clone());
+                let Some(Acceptance { holders, slices, .. }) = acceptance else { return };
+                for holder_index in slices[0].holders {
+                    let index = parse_aggregator_index(&holders[holder_index as usize].node);
+                    self.inject_fault(Fault::CrashAggregator { index, damage: Damage::None, duration });
+                }
+            }
+            Fault::CoordinatorPowerLoss { duration } => {
+                if let Some(round) = self.get_state().get_live_round() {
+                    let opened_at_ms =
+                        round.opened_at_ms.saturating_add_signed(-self.get_state().get_clock_offset_ms());
+                    let synced_at_ms = self.control.served_until_ms.saturating_sub(CLOCK_SYNC_INTERVAL_MS);
+                    self.control.served_until_ms = if synced_at_ms > opened_at_ms { synced_at_ms } else { 0 };
+                }
+                self.replace_leader(0, duration);
             }
             Fault::Partition { process, peers, is_one_way, duration } => {
                 self.permit_process_failure_for(process, duration);

@@ -72,6 +72,7 @@ pub struct Statistics {
     pub slow_drop_count: u64,
     pub overtime_drop_count: u64,
     pub overload_count: u64,
+    pub holder_timeout_count: u64,
     pub speed_move_count: u64,
     pub grace_offer_count: u64,
     /// Rounds that closed at the end of their quorum's grace.
@@ -114,6 +115,7 @@ impl std::iter::Sum for Statistics {
             slow_drop_count: total.slow_drop_count + run.slow_drop_count,
             overtime_drop_count: total.overtime_drop_count + run.overtime_drop_count,
             overload_count: total.overload_count + run.overload_count,
+            holder_timeout_count: total.holder_timeout_count + run.holder_timeout_count,
             speed_move_count: total.speed_move_count + run.speed_move_count,
             grace_offer_count: total.grace_offer_count + run.grace_offer_count,
             quorum_cutoff_count: total.quorum_cutoff_count + run.quorum_cutoff_count,
@@ -213,7 +215,7 @@ impl Simulation {
         self.toggle_norm_ratio();
         self.run_for(self.config.fault_duration);
         self.is_faulty = false;
-        self.run_for(faults::MAX_FAULT_DURATION);
+        self.run_for(if self.config.has_outages { faults::MAX_OUTAGE_DURATION } else { faults::MAX_FAULT_DURATION });
         self.restore_drained_aggregators();
         self.run_until("the last faulted round ends", self.compute_progress_timeout(), |simulation| {
             simulation.get_state().get_live_round().is_none()

@@ -165,7 +165,29 @@ fn bound_the_cost_of_an_outage_of_many_sites_at_any_fleet_size() {
         let round = simulation.get_state().get_round(id).unwrap();
         let seconds = (round.ended_at_ms.unwrap() - round.opened_at_ms) as f64 / 1000.0;
         println!("{site_count} sites, from {first_lost_percent:?}: {seconds} s instead of {fault_free} s");
-        assert!(round.get_manifest().is_some() && round.dropped_count as usize > site_count / 3);
+        // A site that has sent all its bytes before the outage may still be accepted.
+        let dropped_count = round.dropped_count as usize;
+        assert!(round.get_manifest().is_some() && dropped_count > site_count / 5, "dropped_count={dropped_count}");
         assert!(seconds <= fault_free + 60.0, "{seconds} s with site_count={site_count}");
     });
+}
+
+#[test]
+fn abort_within_three_site_timeouts_without_both_holders_and_commit_the_next_round() {
+    let mut simulation = start_cluster(build_config(0, vec![INGRESS_RATE; AGGREGATOR_COUNT], 10 * INGRESS_RATE));
+    simulation.schedule_fault(45 * SECOND, Fault::HolderOutage { duration: 3600 * SECOND });
+    simulation.run_round((45 + 90) * SECOND);
+    assert_eq!(simulation.statistics.holder_timeout_count, 1);
+    measure_round_seconds(&mut simulation);
+}
+
+#[test]
+fn extend_a_round_by_only_the_outage_after_a_power_loss_of_the_coordinators() {
+    let mut simulation = start_cluster(Config { uplink_rates: vec![200; 8], ..Config::default() });
+    simulation.run_for(40 * SECOND);
+    simulation.schedule_fault(500 * MILLISECOND, Fault::CoordinatorPowerLoss { duration: 2 * SECOND });
+    let id = simulation.run_round(60 * SECOND);
+    let round = simulation.get_state().get_round(id).unwrap();
+    let extension_ms = round.deadline_at_ms - round.opened_at_ms - Config::default().round_options.deadline_ms;
+    assert!((2000..3000).contains(&extension_ms), "extension_ms={extension_ms}");
 }
