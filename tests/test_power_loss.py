@@ -52,12 +52,12 @@ def test_commits_acceptances_and_revocations_survive_a_power_loss(cluster, image
     cluster.run_command("round", "list", site=4).expect_error(EXIT_REFUSED, "revoked")
 
     # Only the outage extends a round, and not the time since the kernel last wrote the `clock` files.
-    round_number = cluster.open_round([1], deadline="20m")
+    round_number = cluster.open_round([1, 2], deadline="20m")
     time.sleep(15)
     failed_at = time.monotonic()
     images.cut_power(*nodes)
     images.start_nodes(*nodes)
-    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number, [1]))
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number, [1, 2]))
     shown = cluster.show_round(round_number)
     extension_seconds = (shown["deadline_at_ms"] - shown["opened_at_ms"]) / 1000 - 20 * 60
     assert 0 < extension_seconds < time.monotonic() - failed_at + 7

@@ -361,7 +361,7 @@ class FaultInjector:
             live_round = self.cluster.get_status().get("live_round")
             if not live_round:
                 return [[]]
-            number = live_round["round"]
+            number = live_round["summary"]["round"]
             is_accepted = self.cluster.show_round(number)["accepted"]
             return list_holder_pairs(self.cluster, number) if is_accepted else []
 

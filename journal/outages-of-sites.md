@@ -1,0 +1,62 @@
+# Outages of many sites
+
+**Problem.** When 30% of 1,800 sites froze, a round of 41 s took 663 s. Each observer added a site timeout for each 16 missing sites beyond a quarter.
+That rule came from a starved leader that heard 14% of 10,000 sites for minutes ([progress-leases.md](progress-leases.md#starved-machines)). Three things
+made an outage look like that overload:
+
+- The leader counted only unaccepted sites. As the healthy ones were accepted, the missing ones became all of them.
+- An aggregator sees one range of IDs, which an outage of consecutive IDs fills.
+- A site was dropped only after an aggregator had waited 2 s for it, and a report lists 128. With the longer timeout, those 2 s took minutes.
+
+## Options
+
+Only the last was built. The others were compared on paper.
+
+| Evidence of an overload | Counterexample |
+|---|---|
+| Most sites are missing: a factor of 4, and nothing more | The starved leader needed minutes, also after it heard over half of the sites |
+| The aggregators lack CPU time | On a busy machine that always holds, although most sites answer within a second |
+| The leader sends busy replies | Sites that share a starved machine never dial, and the rule would need I/O state in `core` |
+| Any missing site returns | A large fleet always has a few late heartbeats, so the delay would again grow with it |
+| **Sites return from absences about as long as those of the missing ones** | Chosen. A queue that admits nobody for a whole timeout, while most sites are served, looks like an outage |
+
+An overload is a queue, so absences of every length keep ending. In an outage a site is either punctual or gone. The timeout therefore rises to twice
+the absence from which 8 sites, and one in 64 of the missing, have returned within the last timeout. It falls one timeout after they stop, and ends at the deadline.
+
+The factor of 4 stays for an observer that misses most sites, with two corrections: accepted sites are not missing, and a site that no node hears
+says nothing about one observer.
+
+**Without witnesses.** If the last 45% fail after all others were accepted, nothing tells that from a failure of the cluster's own link. The old rule waited
+4 timeouts or more. A factor of 2 took 65 s at a timeout of 30 s, because the wait for a second site range was slowed too. The timeout is now 1.5 times as long,
+and at least 15 s. The price is that a failure of the cluster's link in the second half of a round drops the remaining sites after 45 s instead of 120 s.
+
+**Wrong guesses.**
+
+- That the sites of an outage time out in one entry. Their last heartbeats are spread over a poll, so 1,800 sites took 8 entries in 2.4 s, and 10,000 took 35 in 7 s.
+- That subtracting the lost sites in an aggregator's range from its missing ones suffices. It subtracts sites that the aggregator does not expect, so the
+  report's list of silent sites is a second lower bound.
+
+## Results
+
+Single runs on 8 cores of a machine with a load average of 75 to 100, over loopback and tmpfs: 4 aggregators, updates of 1 MiB, a site timeout of 30 s, and
+41 s without a fault. The earlier figures are single runs of 0.6.0 at another time.
+
+| Frozen sites | 0.6.0 | Now |
+|---|---|---|
+| 30% of 1,800, consecutive | 663 s | 50 s |
+| 30% of 1,800, interleaved | 133 s | 49 s |
+| The last 40% of 1,800 | | 58 s |
+
+In the simulator, a round of 40 s takes 40 to 55 s when 45% of 200 or of 1,800 sites freeze.
+
+**Limits.** Sites that hang while their heartbeats continue are found one site range at a time, and a range in which most hang takes 4 timeouts.
+While a round is open, "most sites" are most of those that have offered.
+
+## Both holders of the accepted sum
+
+The round waited without bound. Going on from the waiting sites' updates would withdraw an acceptance, and sites may leave once they have one, so it
+works only if every accepted site has stayed. That needs a new log entry and new client behavior. An abort exists already, and tells every site. It comes
+after two site timeouts, which a restart of a process fits in, but the reboot of a machine may not.
+
+No abort helps without a second failure domain, or without a holder of an optimizer's base: the next round would wait for the same machines. Those rounds
+keep their accepted work and wait.
