@@ -60,3 +60,10 @@ after two site timeouts, which a restart of a process fits in, but the reboot of
 
 No abort helps without a second failure domain, or without a holder of an optimizer's base: the next round would wait for the same machines. Those rounds
 keep their accepted work and wait.
+
+## 10,000 sites
+
+With 30% interleaved, the round committed 66 s after the outage, in 123 s instead of 985 s. That run had a load average of 80, and also dropped the 936 unaccepted
+sites of one further `bench` process. None of them reached any node after the leader had been absent for most of the first 35 s, while all sites of the six other
+processes did. That process had probably exited: its first call has a timeout of 30 s. Its output was not kept. In a second run, at a load average of 270, four
+processes did exit by themselves before the outage, which ended the run.
