@@ -13,6 +13,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Figures of 0.1.0](figures-0.1.0.md)
 - [Figures of release 0.2.0](figures-0.2.0.md)
 - [Earlier figures of 0.3.0](figures-0.3.0.md)
+- [Figures of releases 0.2.0 and 0.3.0, with their methods](figures-before-0.5.0.md)
 
 ## The sum and its schedule
 
@@ -93,6 +94,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Tests
 
 - [What the simulator runs, and what it found](simulator.md)
+- [The time of CI](ci-time.md)
 - [The fault harness](fault-harness.md)
 - [Independent checks of earlier commits](independent-checks.md)
 - [Weakened tests and checker exemptions](weak-tests.md)

@@ -1,6 +1,6 @@
 # Figures of release 0.2.0
 
-Measured at `54fce20`, with the method of [performance.md](../docs/performance.md#method). They were not repeated on the streams of 0.3.0.
+Measured at `54fce20`, with the method of [performance.md](figures-before-0.5.0.md#method). They were not repeated on the streams of 0.3.0.
 
 ## Data path targets
 
