@@ -100,7 +100,7 @@ impl Service {
             if let Some(check) = RestoreCheck::start_if_needed(&raft_node, confirmed_term == Some(term)).await {
                 let check = self.restore_check.write().insert(Arc::new(check)).clone();
                 confirmed_term = tokio::select! {
-                    has_begun = check.run_until_decided(raft) => has_begun.then_some(term),
+                    has_begun = check.run_until_decided(raft, term) => has_begun.then_some(term),
                     never = raft_node.finish_own_removal(raft) => match never {},
                 };
                 *self.restore_check.write() = None;

@@ -23,7 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::mirrors::check_position_report;
 use super::recovery::{Findings, recover_state};
 use crate::clock::{get_boot_time, get_wall_time};
-use crate::consensus::{Continuity, RaftNode};
+use crate::consensus::{Continuity, RaftNode, get_metrics};
 use crate::types::{Proposal, Raft};
 
 /// How long every aggregator is awaited before a quorum of them is enough.
@@ -127,8 +127,8 @@ impl RestoreCheck {
         }
     }
 
-    /// Returns true when a new timeline has begun, and false when this coordinator is no longer the leader.
-    pub async fn run_until_decided(&self, raft: &Raft) -> bool {
+    /// Returns true when a new timeline has begun, and false when this coordinator is no longer the leader of `term`.
+    pub async fn run_until_decided(&self, raft: &Raft, term: u64) -> bool {
         let refresh_continuity = async {
             loop {
                 tokio::time::sleep(GRACE_PERIOD / 2).await;
@@ -138,15 +138,16 @@ impl RestoreCheck {
             }
         };
         tokio::select! {
-            has_begun = self.review_reports(raft) => has_begun,
+            has_begun = self.review_reports(raft, term) => has_begun,
             never = refresh_continuity => never,
         }
     }
 
-    async fn review_reports(&self, raft: &Raft) -> bool {
+    async fn review_reports(&self, raft: &Raft, term: u64) -> bool {
         let machine = &self.raft_node.storage.machine;
         let (mut reports, mut logged_error) = (self.reports.subscribe(), None);
-        while raft.is_leader() {
+        // A reelection can pass between two reviews, and a decision confirms only `term`.
+        while raft.is_leader() && get_metrics(raft).current_term <= term {
             if !has_begun_timeline(&machine.read_state(), self.timeline) && self.is_confirmed() {
                 let beginning = build_beginning(&self.raft_node, *self.continuity.lock());
                 let _ = propose_command(&self.raft_node, beginning).await;
