@@ -46,6 +46,7 @@ Single runs on 8 cores of a machine with a load average of 75 to 100, over loopb
 | 30% of 1,800, consecutive | 663 s | 50 s |
 | 30% of 1,800, interleaved | 133 s | 49 s |
 | The last 40% of 1,800 | | 58 s |
+| 30% of 10,000, interleaved, on 6 cores | 985 s | 126 s, of which 72 s follow the outage. All are dropped within 43 s |
 
 In the simulator, a round of 40 s takes 40 to 55 s when 45% of 200 or of 1,800 sites freeze.
 
@@ -63,7 +64,7 @@ keep their accepted work and wait.
 
 ## 10,000 sites
 
-With 30% interleaved, the round committed 66 s after the outage, in 123 s instead of 985 s. That run had a load average of 80, and also dropped the 936 unaccepted
+The table has the third run. The first committed 66 s after the outage. It had a load average of 80, and also dropped the 936 unaccepted
 sites of one further `bench` process. None of them reached any node after the leader had been absent for most of the first 35 s, while all sites of the six other
-processes did. That process had probably exited: its first call has a timeout of 30 s. Its output was not kept. In a second run, at a load average of 270, four
+processes did. That process had probably exited: its first call has a timeout of 30 s. Its output was not kept. In a second run, at a load average of 270, three
 processes did exit by themselves before the outage, which ended the run.
