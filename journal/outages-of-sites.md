@@ -48,6 +48,9 @@ Single runs on 8 cores of a machine with a load average of 75 to 100, over loopb
 | The last 40% of 1,800 | | 58 s |
 | 30% of 10,000, interleaved, on 6 cores | 985 s | 126 s, of which 72 s follow the outage. All are dropped within 43 s |
 
+An overload still drops nobody. On two cores of that machine, `bench --sites 10000 --update-size 64KB --aggregators 2 --slices 2 --kill-leader-at 0.2` accepted all
+sites in 269 s, and the median site sent its first byte after 231 s (one run).
+
 In the simulator, a round of 40 s takes 40 to 55 s when 45% of 200 or of 1,800 sites freeze.
 
 **Limits.** Sites that hang while their heartbeats continue are found one site range at a time, and a range in which most hang takes 4 timeouts.
