@@ -5,7 +5,8 @@ import signal
 import numpy as np
 import pytest
 
-from tests.support.command import wait_until
+from tests.support.collisions import apply_collision, prepare_collision
+from tests.support.command import EXIT_REFUSED, wait_until
 from tests.support.workload import Workload
 
 ELEMENT_COUNT = 1_000_003
@@ -77,6 +78,19 @@ def test_later_passes_finish_before_a_dropout_and_are_rebased(start_cluster, tmp
         counts = explain_round(cluster, round_number)
         assert 0 < counts["masked_bytes"] < 0.1 * LATER_SITE_COUNT * workload.update_bytes
         assert counts["resent_bytes"] - counts["masked_bytes"] <= (PASS_SIZE - 1) * workload.update_bytes
+
+
+def test_no_lanes_are_resent_from_a_changed_block_with_the_offered_checksum(start_cluster, tmp_path):
+    workload = build_workload(tmp_path / "updates", heavy_site_count=PASS_SIZE)
+    prepare_collision(workload.vectors[SITE_COUNT])
+    np.save(workload.paths[SITE_COUNT], workload.vectors[SITE_COUNT])
+    cluster = start_cluster(workload.model_path, workload.sites, spool_limit="0B", site_timeout="5m")
+    round_number, _, submits = upload_later_passes(cluster, workload)
+    apply_collision(np.load(workload.paths[SITE_COUNT], mmap_mode="r+"))
+    changed = submits.pop(SITE_COUNT)
+    cluster.run_command("site", "revoke", LOST_SITE).expect_success()
+    assert changed.wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_bad_data"
+    workload.check_commit(cluster, round_number, submits)
 
 
 @pytest.mark.parametrize("heavy_site_count", [1, PASS_SIZE])

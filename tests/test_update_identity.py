@@ -3,18 +3,19 @@
 import numpy as np
 import pytest
 
+from tests.support.collisions import apply_collision, prepare_collision
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, FAILPOINTS_BINARY, wait_until
 
-# The first and third 32-bit words of XXH3's default secret, which key one accumulator in two stripes.
-SECRET_WORDS = (0x396CFEB8, 0x2C81017C)
+
+def wait_for_transfer(submit):
+    wait_until(lambda: any(line.get("phase") == "transferring" for line in submit.get_lines()), "the offer")
 
 
 def test_updates_with_equal_checksums_are_distinguished(start_cluster, tmp_path):
-    """XXH3 multiplies odd words by even words XOR the secret. Where that is 0, two sign flips cancel."""
     first = np.ones(1024, np.float32)
-    first.view(np.uint32)[[0, 16]] = SECRET_WORDS
+    prepare_collision(first)
     second = first.copy()
-    second[[1, 17]] *= -1
+    apply_collision(second)
     first_path, second_path = tmp_path / "first.npy", tmp_path / "second.npy"
     np.save(first_path, first)
     np.save(second_path, second)
@@ -29,22 +30,34 @@ def test_updates_with_equal_checksums_are_distinguished(start_cluster, tmp_path)
     assert "not the one offered" in message and "site 1" in message
 
 
+@pytest.mark.parametrize("checker", ["site", "restarted-site", "aggregators"])
 @pytest.mark.parametrize("slice_count", [1, 100])
 def test_file_that_changes_without_changing_its_checksum_stays_out_of_the_result(
-    start_cluster, tmp_path, slice_count
+    start_cluster, tmp_path, slice_count, checker
 ):
     """The change is in the last slice. The content hashes of 100 slices take several messages."""
     offered = np.ones(1024 * slice_count, np.float32)
-    offered[-1024:].view(np.uint32)[[0, 16]] = SECRET_WORDS
+    prepare_collision(offered[-1024:])
     paths = {site: tmp_path / f"update-{site}.npy" for site in (1, 2)}
     for path in paths.values():
         np.save(path, offered)
-    cluster = start_cluster(paths[1], [1, 2], slices=slice_count, aggregators=2, coordinators=1)
+    options = {"slices": slice_count, "aggregators": 2, "coordinators": 1, "site_timeout": "10m"}
+    cluster = start_cluster(paths[1], [1, 2], binary=FAILPOINTS_BINARY, **options)
+    if checker == "restarted-site":
+        cluster.environment["FAILPOINTS"] = "client-cache-any-update=return"
+        cluster.environment["XDG_CACHE_HOME"] = str(tmp_path / "cache")
+    elif checker == "aggregators":
+        cluster.run_command("settings", "set", require_content_proof="true").expect_success()
+        cluster.environment["FAILPOINTS"] = "client-skip-tag-check=return"
     round_number = cluster.open_round(min_sites=1)
     cluster.kill_nodes(*cluster.list_nodes("aggregator"))
     submits = {site: cluster.start_submit(site, path, round_number) for site, path in paths.items()}
     cluster.wait_for_offers(round_number, [1, 2])
-    np.load(paths[1], mmap_mode="r+")[-1024:][[1, 17]] *= -1
+    if checker == "restarted-site":
+        submits[1].kill()
+        submits[1] = cluster.start_submit(1, paths[1], round_number)
+        wait_for_transfer(submits[1])
+    apply_collision(np.load(paths[1], mmap_mode="r+")[-1024:])
     cluster.start_nodes(*cluster.list_nodes("aggregator"))
     submits[2].wait_for_exit().expect_success()
     committed = np.load(cluster.fetch_round(round_number))
@@ -52,8 +65,23 @@ def test_file_that_changes_without_changing_its_checksum_stays_out_of_the_result
     assert submits[1].wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_bad_data"
 
 
+def test_client_without_a_content_proof_resumes_an_offer_by_default(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, [1], aggregators=2, coordinators=1, binary=FAILPOINTS_BINARY)
+    round_number = cluster.open_round(min_sites=1)
+    cluster.kill_nodes("aggregator-1")
+    first = workload.start_submit(cluster, 1, round_number)
+    cluster.wait_for_offers(round_number, [1])
+    first.kill()
+    cluster.environment["FAILPOINTS"] = "client-omit-content-proof=return"
+    resumed = workload.start_submit(cluster, 1, round_number)
+    wait_for_transfer(resumed)
+    cluster.start_nodes("aggregator-1")
+    workload.check_commit(cluster, round_number, {1: resumed})
+
+
 def test_client_without_a_content_proof_cannot_resume_an_offer_with_one(start_cluster, workload):
     cluster = start_cluster(workload.model_path, [1], aggregators=2, coordinators=1, binary=FAILPOINTS_BINARY)
+    cluster.run_command("settings", "set", require_content_proof="true").expect_success()
     round_number, path = cluster.open_round(min_sites=1), workload.paths[1]
     cluster.kill_nodes("aggregator-1")
     first = cluster.start_submit(1, path, round_number)
@@ -85,14 +113,14 @@ def test_required_content_proof_refuses_a_client_without_one(start_cluster, work
 
 
 def test_two_sums_under_one_name_abort_the_round(start_cluster, tmp_path):
-    """The site makes the offer of a client before 0.5.0, whose bytes are checked only by their checksum."""
+    """The site does not check what it sends, and by default the aggregators check only the checksum."""
     update, update_path = np.ones(1024, np.float32), tmp_path / "update.npy"
-    update.view(np.uint32)[[0, 16]] = SECRET_WORDS
+    prepare_collision(update)
     np.save(update_path, update)
     cluster = start_cluster(
         update_path, [1], slices=1, aggregators=2, coordinators=1, binary=FAILPOINTS_BINARY
     )
-    cluster.environment["FAILPOINTS"] = "client-omit-content-proof=return"
+    cluster.environment["FAILPOINTS"] = "client-skip-tag-check=return"
     round_number = cluster.open_round(min_sites=1)
 
     def wait_for_sum(node):
@@ -102,7 +130,7 @@ def test_two_sums_under_one_name_abort_the_round(start_cluster, tmp_path):
     submit = cluster.start_submit(1, update_path, round_number)
     wait_for_sum("aggregator-0")
     cluster.kill_nodes("aggregator-0")
-    np.load(update_path, mmap_mode="r+")[[1, 17]] *= -1
+    apply_collision(np.load(update_path, mmap_mode="r+"))
     cluster.start_nodes("aggregator-1")
     wait_for_sum("aggregator-1")
     cluster.start_nodes("aggregator-0")

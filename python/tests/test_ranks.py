@@ -828,6 +828,29 @@ def test_all_ranks_find_a_discarded_delta_above_a_limit(stage_cluster, start_ran
     assert wait_for_results(futures) == [{1}, {1}]
 
 
+def submit_changing_stage(client, round):
+    """XXH3 multiplies odd words by even words XOR its secret. Where that is 0, two sign flips cancel."""
+    rank, stage = distributed.get_rank(), torch.ones(1 << 20)
+    stage.view(torch.int32)[[-1024, -1008]] = torch.tensor([0x396CFEB8, 0x2C81017C], dtype=torch.int32)
+
+    def change_stage(progress):
+        if rank == 1 and progress.phase == "transferring":
+            stage[[-1023, -1007]] = -1
+
+    with pytest.raises(shardfold.DroppedError) as raised:
+        options = {"group": distributed.group.WORLD, "max_rate": 1e6, "progress": change_stage}
+        client.submit({f"stage{rank}": stage}, round, **options)
+    return raised.value.code
+
+
+def test_tensor_that_changes_without_changing_its_checksum_drops_the_site(start_ranks):
+    model = {f"stage{rank}": torch.zeros(1 << 20) for rank in range(2)}
+    with shardfold.LocalCluster(model, [1, 2], aggregators=2, coordinators=1, slices=2) as cluster:
+        round = cluster.connect_operator().open_round(min_sites=1, cutoff=TIMEOUT_SECONDS)["round"]
+        futures = start_ranks(2, submit_changing_stage, cluster.connect_site(1), round)
+        assert wait_for_results(futures) == ["dropped_bad_data"] * 2
+
+
 def submit_fetched_state(client, round):
     state = distribute_state(9, (3,))
     client.fetch_into(state)

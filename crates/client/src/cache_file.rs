@@ -1,6 +1,8 @@
 //! A small JSON file in the user's cache directory. Losing it costs only time.
 
-use std::io;
+use std::fs::{File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use serde::Serialize;
@@ -23,8 +25,11 @@ impl CacheFile {
         serde_json::from_slice(&std::fs::read(&self.path).ok()?).ok()
     }
 
+    /// Only the user can read the file, because `value` may have a key.
     pub fn store_value(&self, value: &impl Serialize) -> io::Result<()> {
         std::fs::create_dir_all(self.path.parent().expect("the path is in the cache directory"))?;
-        std::fs::write(&self.path, serde_json::to_vec(value)?)
+        let mut file = File::create(&self.path)?;
+        file.set_permissions(Permissions::from_mode(0o600))?;
+        file.write_all(&serde_json::to_vec(value)?)
     }
 }

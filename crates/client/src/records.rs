@@ -70,7 +70,7 @@ pub async fn verify_receipt(
         error
     })?;
     let geometry = Arc::new(Geometry::new(vector, RoundKind::Average));
-    let scan = scan_update(source, geometry.clone(), geometry.iterate_slices().collect(), weight, None).await?;
+    let scan = scan_update(source, geometry.clone(), geometry.iterate_slices().collect(), weight, None, None).await?;
     let tree = scan.ok().map(|scans| build_digest_tree(&scans));
     if tree.is_some_and(|tree| [tree.get_root(), tree.get_checksum_root()].contains(&update_digest)) {
         return Ok(inclusion);

@@ -31,7 +31,8 @@ pub struct Offer {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_statistics_from_base: bool,
     /// The site answers `UploadCommand::ProveContent`, so aggregators check its bytes against the BLAKE3 hash in `digest`
-    /// as well as against the checksums. It is false before feature version 5.
+    /// as well as against the checksums. The log clears it before feature version 5, and from 7 on unless the round requires
+    /// a content proof.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_content_proof: bool,
 }

@@ -222,13 +222,14 @@ impl Simulation {
                     self.send_to_aggregator(connection, Message::Block(row, bytes));
                 }
             }
-            Some(UploadCommand::PullLanes { slice, block, mask }) => {
+            Some(UploadCommand::PullLanes { slice, block, mask, omits_content_hash }) => {
                 let (row, geometry) = (RowAddress { slice, block }, &submission.geometry);
                 let bytes = self.read_block(&submission, row);
                 let lanes = mask.pack_lanes(geometry, geometry.get_block_lanes(slice, block), &bytes);
                 let digests = BlockDigests {
                     checksum: SliceChecksum::from_block(block, &bytes),
-                    content_hash: submission.update.offer.has_content_proof.then(|| hash_block(&bytes)),
+                    content_hash: (submission.update.offer.has_content_proof && !omits_content_hash)
+                        .then(|| hash_block(&bytes)),
                 };
                 self.send_to_aggregator(connection, Message::Lanes(row, lanes, digests));
             }

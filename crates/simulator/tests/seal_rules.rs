@@ -64,7 +64,7 @@ fn create_buffer(bytes: &[u8]) -> Buffer {
 }
 
 impl Driver {
-    /// The checksums alone must detect an accident, because clients before 0.5.0 have no content proof.
+    /// The checksums alone must detect an accident, because by default no offer has a content proof.
     fn new(spool_policy: SpoolPolicy, corruption: Option<Corruption>) -> Self {
         let has_content_proof = matches!(corruption, Some(Corruption::CollidingUpload | Corruption::PackedBit(_)));
         let config =
@@ -158,7 +158,7 @@ impl Driver {
                     ));
                 }
             }
-            Action::Send { site, command: UploadCommand::PullLanes { slice, block, mask } } => {
+            Action::Send { site, command: UploadCommand::PullLanes { slice, block, mask, .. } } => {
                 let bytes = self.updates[site.0 as usize].get_block(&geometry, slice, block);
                 let (buffer, checksum) = self.read_block(Corruption::MaskedResend, block, bytes);
                 let mut lanes = mask.pack_lanes(&geometry, geometry.get_block_lanes(slice, block), buffer.get_bytes());
@@ -245,6 +245,8 @@ impl Driver {
 fn seal_nothing_that_contains_bytes_other_than_the_offered_ones() {
     for corruption in [Corruption::Upload, Corruption::CollidingUpload] {
         let mut driver = Driver::new(SpoolPolicy::None, Some(corruption));
+        // `ClusterSettings::is_content_proof_required` sets it, and keeps the offers' content proofs.
+        driver.assignment.is_norm_checked = corruption == Corruption::CollidingUpload;
         driver.run_groups(2);
         assert!(driver.sums.is_empty());
         assert_eq!(
@@ -319,7 +321,7 @@ fn use_no_summary_that_differs_from_the_resent_blocks() {
     }
 }
 
-/// The site then resends the offered lanes, with the offered digests.
+/// The site then resends the offered lanes, with the offered digests. Such a round runs below feature version 7.
 #[test]
 fn use_no_summary_of_a_block_that_only_has_the_offered_checksum() {
     let driver = run_rebased_round(Some(Corruption::CollidingUpload));

@@ -278,10 +278,10 @@ async fn handle_commands(
                     }
                 }
             }
-            UploadCommand::PullLanes { slice, block, mask }
+            UploadCommand::PullLanes { slice, block, mask, omits_content_hash }
                 if slice.0 < geometry.slice_count && block < geometry.get_block_count(slice) =>
             {
-                sender.send_lanes(slice, block, &mask).await?
+                sender.send_lanes(slice, block, &mask, omits_content_hash).await?
             }
             UploadCommand::Prove { slice } if slice.0 < geometry.slice_count => {
                 let proof = session.update.tree.build_proof(slice.0);

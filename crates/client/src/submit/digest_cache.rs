@@ -1,22 +1,22 @@
-//! Keeps the slice digests of a site's latest large update, so that a restarted submit resumes at once.
+//! Keeps the slice digests and block tags of a site's latest large update, so that a restarted submit resumes at once.
 //!
 //! Reading 120 GB again takes longer than `site_timeout`. The key comes from the files' metadata, which a write
-//! through a memory mapping can leave unchanged. An entry therefore only resumes an earlier offer, whose bytes the
-//! aggregators check, and `Client::submit` reads the update before it reports that offer as its own.
+//! through a memory mapping can leave unchanged. An entry therefore only resumes an earlier offer, whose tags each
+//! sent block must have, and `Client::submit` reads the update before it reports that offer as its own.
 
 use serde::{Deserialize, Serialize};
 use shardfold_core::digest::Digest;
 
-use super::prepare::SliceScan;
+use super::prepare::UpdateScan;
 use crate::cache_file::CacheFile;
 
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
-struct Entry {
+struct Entry<Scan> {
     format_version: u32,
     key: Digest,
-    scans: Vec<SliceScan>,
+    scan: Scan,
 }
 
 /// One site's cache file, and the key of the update that is being submitted.
@@ -32,13 +32,13 @@ impl DigestCache {
     }
 
     /// Returns `None` unless the file is whole and has the same key.
-    pub fn load_scans(&self) -> Option<Vec<SliceScan>> {
-        let entry: Entry = self.file.load_value()?;
-        (entry.format_version == FORMAT_VERSION && entry.key == self.key).then_some(entry.scans)
+    pub fn load_scan(&self) -> Option<UpdateScan> {
+        let entry: Entry<UpdateScan> = self.file.load_value()?;
+        (entry.format_version == FORMAT_VERSION && entry.key == self.key).then_some(entry.scan)
     }
 
-    pub fn store_scans(&self, scans: Vec<SliceScan>) {
-        let entry = Entry { format_version: FORMAT_VERSION, key: self.key, scans };
+    pub fn store_scan(&self, scan: &UpdateScan) {
+        let entry = Entry { format_version: FORMAT_VERSION, key: self.key, scan };
         if let Err(error) = self.file.store_value(&entry) {
             tracing::warn!(
                 "cannot write {}, so a restart will read the update again: {error}",
@@ -50,9 +50,12 @@ impl DigestCache {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use shardfold_core::digest::SliceDigests;
     use shardfold_core::statistics::PartialStatistics;
 
+    use super::super::prepare::SliceScan;
     use super::*;
 
     #[test]
@@ -60,14 +63,15 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("shardfold/site.json");
         let cache = DigestCache { file: CacheFile { path: path.clone() }, key: Digest([1; 32]) };
-        assert_eq!(cache.load_scans(), None);
+        assert_eq!(cache.load_scan(), None);
         let digests = SliceDigests { checksum: Digest([7; 32]), content_hash: Digest([8; 32]) };
-        let scans =
-            vec![SliceScan { digests, statistics: PartialStatistics { sum_of_squares: 2.5, max_magnitude: 0.1 } }];
-        cache.store_scans(scans.clone());
-        assert_eq!(cache.load_scans(), Some(scans));
-        assert_eq!(DigestCache { file: CacheFile { path: path.clone() }, key: Digest([2; 32]) }.load_scans(), None);
+        let statistics = PartialStatistics { sum_of_squares: 2.5, max_magnitude: 0.1 };
+        let scan = UpdateScan { secret: [9; 16], scans: vec![SliceScan { digests, statistics, tags: vec![u64::MAX] }] };
+        cache.store_scan(&scan);
+        assert_eq!(cache.load_scan(), Some(scan));
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(DigestCache { file: CacheFile { path: path.clone() }, key: Digest([2; 32]) }.load_scan(), None);
         std::fs::File::options().write(true).open(path).unwrap().set_len(100).unwrap();
-        assert_eq!(cache.load_scans(), None);
+        assert_eq!(cache.load_scan(), None);
     }
 }

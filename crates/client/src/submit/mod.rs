@@ -1,6 +1,7 @@
 //! Submitting an update: validate and checksum, offer, then serve the aggregators until the outcome is known.
 
 mod base_comparison;
+mod block_tags;
 mod connection;
 mod copied_tensors;
 mod digest_cache;

@@ -1,11 +1,12 @@
 //! Reads, encodes and sends the payload of an upload connection's replies, within the rate limit.
 
+use std::convert::Infallible;
 use std::io;
 use std::ops::Range;
 use std::time::Instant;
 
 use shardfold_codec::{Codec, Format};
-use shardfold_core::digest::{SliceChecksum, hash_block};
+use shardfold_core::digest::{SliceChecksum, SliceProof, hash_block};
 use shardfold_core::error::Error;
 use shardfold_core::geometry::get_length;
 use shardfold_core::ids::SliceIndex;
@@ -105,10 +106,11 @@ impl<'a> PayloadSender<'a> {
         }
     }
 
-    /// Waits for the rate of bytes that are yet to be encoded, so that no buffer leaves the core's cache during a wait.
+    /// Waits for the rate of blocks that are yet to be read, so that no buffer leaves the core's cache during a wait.
     /// What their encoding saves remains for the next bytes.
-    async fn prepay_rate(&mut self, byte_count: u64) {
-        let byte_count = byte_count.min(self.chunk_bytes);
+    async fn prepay_rate(&mut self, slice: SliceIndex, blocks: Range<u32>) {
+        let range = self.get_input_range(slice, blocks);
+        let byte_count = (range.end - range.start).min(self.chunk_bytes);
         self.acquire_rate(byte_count as usize).await;
         self.prepaid_bytes += byte_count;
     }
@@ -127,15 +129,15 @@ impl<'a> PayloadSender<'a> {
     /// `has_more` promises a prompt next call.
     pub async fn send_blocks(&mut self, slice: SliceIndex, blocks: Range<u32>, has_more: bool) -> ConnectionResult<()> {
         let (first_block, block_count) = (blocks.start, blocks.end - blocks.start);
+        self.prepay_rate(slice, blocks.clone()).await;
+        let buffer = self.read_blocks(slice, blocks).await?;
         self.writer.queue_message(&UploadReply::Blocks { slice, first_block, block_count })?;
-        let (range, chunk_bytes) = (self.get_input_range(slice, blocks), self.chunk_bytes);
-        for offset in range.clone().step_by(chunk_bytes as usize) {
-            let chunk = offset..range.end.min(offset + chunk_bytes);
-            let has_more = (has_more || chunk.end < range.end) && self.limiter.get_rate().is_none();
-            self.acquire_rate(get_length(&chunk)).await;
-            let buffer = self.read_range(chunk).await?;
-            self.record_payload(buffer.len() as u64, buffer.len());
-            self.writer.write_payload_part(&buffer, has_more).await?;
+        let mut chunks = buffer.chunks(self.chunk_bytes as usize);
+        while let Some(chunk) = chunks.next() {
+            let has_more = (has_more || chunks.len() > 0) && self.limiter.get_rate().is_none();
+            self.acquire_rate(chunk.len()).await;
+            self.record_payload(chunk.len() as u64, chunk.len());
+            self.writer.write_payload_part(chunk, has_more).await?;
         }
         Ok(())
     }
@@ -147,9 +149,8 @@ impl<'a> PayloadSender<'a> {
         blocks: Range<u32>,
     ) -> ConnectionResult<()> {
         let (geometry, mut encoded) = (&self.session.update.geometry, Vec::new());
-        let range = self.get_input_range(slice, blocks.clone());
-        self.prepay_rate(range.end - range.start).await;
-        let buffer = self.read_range(range).await?;
+        self.prepay_rate(slice, blocks.clone()).await;
+        let buffer = self.read_blocks(slice, blocks.clone()).await?;
         let mut unsent = &buffer[..];
         for block in blocks {
             let lanes = geometry.get_block_lanes(slice, block);
@@ -184,13 +185,19 @@ impl<'a> PayloadSender<'a> {
         Ok(())
     }
 
-    /// The digests cover the same read as the lanes, so the aggregator notices an update that changed since its offer.
-    pub async fn send_lanes(&mut self, slice: SliceIndex, block: u32, mask: &LaneMask) -> ConnectionResult<()> {
+    /// The digests cover the same read as the lanes, so the aggregator can compare them with its summary's.
+    pub async fn send_lanes(
+        &mut self,
+        slice: SliceIndex,
+        block: u32,
+        mask: &LaneMask,
+        omits_content_hash: bool,
+    ) -> ConnectionResult<()> {
         let geometry = &self.session.update.geometry;
         let lanes = geometry.get_block_lanes(slice, block);
-        let buffer = self.read_range(geometry.get_input_range(lanes.clone())).await?;
+        let buffer = self.read_blocks(slice, block..block + 1).await?;
         let (checksum, packed) = (SliceChecksum::from_block(block, &buffer), mask.pack_lanes(geometry, lanes, &buffer));
-        let content_hash = Some(hash_block(&buffer));
+        let content_hash = (!omits_content_hash).then(|| hash_block(&buffer));
         drop(buffer);
         let reply = UploadReply::Lanes { slice, block, length: packed.len() as u32, checksum, content_hash };
         self.send_reply(&reply, &packed, packed.len()).await
@@ -216,6 +223,30 @@ impl<'a> PayloadSender<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns only bytes that the site has offered. Call it between two replies.
+    async fn read_blocks(&mut self, slice: SliceIndex, blocks: Range<u32>) -> ConnectionResult<PooledBuffer> {
+        let buffer = self.read_range(self.get_input_range(slice, blocks.clone())).await?;
+        let mut unchecked = &buffer[..];
+        for block in blocks {
+            let range = self.get_input_range(slice, block..block + 1);
+            let bytes = unchecked.split_off(..get_length(&range)).expect("the buffer has every block");
+            if !self.session.update.tags.is_offered_block(slice, block, bytes) {
+                self.session.changed_range.get_or_init(|| range);
+                match Box::pin(self.retract_slice(slice)).await? {}
+            }
+        }
+        Ok(buffer)
+    }
+
+    /// Sends an invalid proof, for which an aggregator of any release has the site dropped at once. Silence would hold
+    /// the round for the site timeout. The connection then stays open, so that the proof arrives.
+    async fn retract_slice(&mut self, slice: SliceIndex) -> io::Result<Infallible> {
+        let proof = SliceProof { digest: Default::default(), siblings: Vec::new() };
+        self.writer.queue_message(&UploadReply::Proof { slice, proof })?;
+        self.flush_replies().await?;
+        std::future::pending().await
     }
 
     async fn read_range(&mut self, range: Range<u64>) -> ConnectionResult<PooledBuffer> {

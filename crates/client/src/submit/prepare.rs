@@ -13,6 +13,7 @@ use shardfold_core::layout::{Layout, TensorSpec};
 use shardfold_core::statistics::PartialStatistics;
 
 use super::base_comparison::BaseComparison;
+use super::block_tags::{BlockTags, TagKey, TagSecret};
 use super::digest_cache::DigestCache;
 use crate::client::Client;
 use crate::parallel::{map_parallel, run_blocking};
@@ -30,6 +31,7 @@ pub struct PreparedUpdate {
     pub(super) source: Arc<dyn RangeSource>,
     pub(super) geometry: Arc<Geometry>,
     pub(super) tree: Arc<DigestTree>,
+    pub(super) tags: Arc<BlockTags>,
     pub(super) layout_id: Digest,
     pub(super) offer: Offer,
 }
@@ -43,10 +45,19 @@ pub(super) struct ScanOptions {
 }
 
 /// What reading one slice of an update yields.
-#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct SliceScan {
     pub digests: SliceDigests,
     pub statistics: PartialStatistics,
+    /// One for each block, if the scan had a key.
+    pub tags: Vec<u64>,
+}
+
+/// What reading a whole update yields.
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+pub(super) struct UpdateScan {
+    pub secret: TagSecret,
+    pub scans: Vec<SliceScan>,
 }
 
 pub(crate) fn build_digest_tree(scans: &[SliceScan]) -> DigestTree {
@@ -77,7 +88,7 @@ impl PreparedUpdate {
         source: Arc<dyn RangeSource>,
         geometry: Arc<Geometry>,
         layout_id: Digest,
-        scans: Vec<SliceScan>,
+        UpdateScan { secret, scans }: UpdateScan,
         weight: u64,
     ) -> Self {
         let tree = Arc::new(build_digest_tree(&scans));
@@ -88,7 +99,8 @@ impl PreparedUpdate {
         let offer = Offer { weight, digest, statistics, has_content_proof: true, ..Offer::default() };
         #[cfg(feature = "failpoints")]
         let offer = Offer { has_content_proof: fail::eval("client-omit-content-proof", |_| ()).is_none(), ..offer };
-        Self { source, geometry, tree, layout_id, offer }
+        let tags = Arc::new(BlockTags::new(&secret, scans.into_iter().map(|scan| scan.tags).collect()));
+        Self { source, geometry, tree, tags, layout_id, offer }
     }
 }
 
@@ -101,8 +113,8 @@ impl Client {
     ) -> Result<Option<PreparedUpdate>> {
         let vector = self.get_vector().await?;
         let geometry = Arc::new(Geometry::new(&vector, RoundKind::Average));
-        let scans = find_cache(self.profile_id, &*source, &geometry, weight).and_then(|cache| cache.load_scans());
-        Ok(scans.map(|scans| PreparedUpdate::new(source, geometry, vector.layout_id, scans, weight)))
+        let scan = find_cache(self.profile_id, &*source, &geometry, weight).and_then(|cache| cache.load_scan());
+        Ok(scan.map(|scan| PreparedUpdate::new(source, geometry, vector.layout_id, scan, weight)))
     }
 
     pub(super) async fn prepare_source(
@@ -130,7 +142,9 @@ impl Client {
         progress.set_phase(Phase::Checking);
         let cache = find_cache(self.profile_id, &*source, &geometry, weight);
         let slices = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
-        let scan = scan_update(source.clone(), geometry.clone(), slices, weight, comparison).await?;
+        let secret: TagSecret = self.share_first_value(rand::random()).await?;
+        let key = Some(TagKey::new(&secret));
+        let scan = scan_update(source.clone(), geometry.clone(), slices, weight, key, comparison).await?;
         source.check_unchanged()?;
         let verified_source = source.clone();
         run_blocking(move || verified_source.verify_checksums()).await?;
@@ -141,17 +155,19 @@ impl Client {
                 return Err(describe_invalid_lane(&layout, &geometry, &*source, lane, weight)?);
             }
         };
-        cache.inspect(|cache| cache.store_scans(scans.clone()));
-        Ok(PreparedUpdate::new(source, geometry, layout_id, scans, weight))
+        let scan = UpdateScan { secret, scans };
+        cache.inspect(|cache| cache.store_scan(&scan));
+        Ok(PreparedUpdate::new(source, geometry, layout_id, scan, weight))
     }
 }
 
-/// Returns the digests and statistics of `slices`, or the first invalid lane.
+/// Returns the digests, statistics and tags of `slices`, or the first invalid lane.
 pub(crate) async fn scan_update(
     source: Arc<dyn RangeSource>,
     geometry: Arc<Geometry>,
     slices: Vec<SliceIndex>,
     weight: u64,
+    key: Option<TagKey>,
     comparison: Option<Arc<BaseComparison>>,
 ) -> Result<std::result::Result<Vec<SliceScan>, InvalidLane>> {
     let blocks_per_batch = BATCH_BYTES / geometry.get_max_block_bytes();
@@ -163,9 +179,11 @@ pub(crate) async fn scan_update(
     }
     let mut digests = vec![InputDigests::default(); geometry.slice_count as usize];
     let mut statistics = vec![PartialStatistics::default(); digests.len()];
+    let mut tags = vec![Vec::new(); digests.len()];
     let results = map_parallel(batches, move |(slice, blocks), worker| {
         worker.buffer.resize(geometry.get_max_block_bytes(), 0);
         let (mut digests, mut statistics) = (Vec::with_capacity(blocks.len()), PartialStatistics::default());
+        let mut tags = Vec::with_capacity(blocks.len());
         for block in blocks.clone() {
             let lanes = geometry.get_block_lanes(*slice, block);
             let range = geometry.get_input_range(lanes.clone());
@@ -176,23 +194,28 @@ pub(crate) async fn scan_update(
                 Err(lane) => return Ok(Err(lane)),
             }
             digests.push(InputDigests::from_block(block, bytes));
+            tags.extend(key.as_ref().map(|key| key.compute_tag(*slice, block, bytes)));
             if let Some(comparison) = &comparison {
                 comparison.add_range(*slice, range.start, bytes);
             }
         }
-        Ok(Ok((slice.0 as usize, digests, statistics)))
+        Ok(Ok((slice.0 as usize, digests, statistics, tags)))
     });
     for result in results.await? {
         match result {
-            Ok((index, blocks, batch_statistics)) => {
+            Ok((index, blocks, batch_statistics, batch_tags)) => {
+                tags[index].extend(batch_tags);
                 blocks.into_iter().for_each(|block| digests[index].append_block(block));
                 statistics[index] = statistics[index].merge_statistics(batch_statistics);
             }
             Err(lane) => return Ok(Err(lane)),
         }
     }
-    let finish_scan =
-        |index: usize| SliceScan { digests: digests[index].finish_slice(), statistics: statistics[index] };
+    let mut finish_scan = |index: usize| SliceScan {
+        digests: digests[index].finish_slice(),
+        statistics: statistics[index],
+        tags: std::mem::take(&mut tags[index]),
+    };
     Ok(Ok(slices.iter().map(|slice| finish_scan(slice.0 as usize)).collect()))
 }
 

@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -46,6 +47,8 @@ pub(super) struct Session {
     pub handshake_permits: Semaphore,
     /// The most aggregators that the site has been told to connect to at once.
     pub target_count: AtomicUsize,
+    /// The first block that was read with other bytes than the offered ones.
+    pub changed_range: OnceLock<Range<u64>>,
     bytes_sent: AtomicU64,
     /// Has one more reference for each reply that waits for the site's own storage or rate limit.
     local_waits: Arc<()>,
@@ -76,6 +79,7 @@ pub(super) async fn run_session(
         limiter: RateLimiter::new(options.max_rate).assume_limit_unreached(),
         handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
         target_count: AtomicUsize::new(0),
+        changed_range: OnceLock::new(),
         bytes_sent: AtomicU64::new(0),
         local_waits: Arc::default(),
     });
@@ -307,7 +311,13 @@ impl Session {
             error.code = ErrorCode::Unavailable;
         }
         let addition = match error.code {
-            ErrorCode::DroppedBadData => self.update.source.check_unchanged().err().map(|cause| cause.message),
+            ErrorCode::DroppedBadData => {
+                let describe_change = |Range { start, end }: &Range<u64>| {
+                    format!("the update changed after its offer, between bytes {start} and {end} of its vector")
+                };
+                let cause = self.update.source.check_unchanged().err().map(|cause| cause.message);
+                cause.or_else(|| self.changed_range.get().map(describe_change))
+            }
             ErrorCode::Unavailable => Some("the outcome is unknown; repeat the submit to resume or to learn it".into()),
             _ => None,
         };

@@ -298,7 +298,11 @@ impl ClusterState {
         let (now_ms, ready_at_ms) = (self.applied_at_ms, self.applied_at_ms.saturating_sub(waited_ms));
         let has_version_5 = self.has_feature_version(FeatureVersion::V5);
         let offer = Offer { has_statistics_from_base: offer.has_statistics_from_base && has_version_5, ..offer };
-        let offer = Offer { has_content_proof: offer.has_content_proof && has_version_5, ..offer };
+        let is_content_checked = match self.has_feature_version(FeatureVersion::V7) {
+            true => self.get_round_limits(self.get_round(id)?).is_content_proof_required,
+            false => has_version_5,
+        };
+        let offer = Offer { has_content_proof: offer.has_content_proof && is_content_checked, ..offer };
         self.update_round(id, |round, version| {
             if round.state == RoundState::Open && ready_at_ms >= round.cutoff_at_ms {
                 round.withdraw_site(site, round.build_late_error(site));

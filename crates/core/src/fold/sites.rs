@@ -148,7 +148,7 @@ impl SiteState {
         if proof.is_valid(slice.0, slice_count, self.offer.digest) {
             self.digests[index].digest = get_prefix(proof.digest);
         } else {
-            self.fault = Some(format!("the digest of slice {slice} is not part of the offered digest"));
+            self.fault = Some(format!("the bytes of slice {slice} do not match the offered digest"));
         }
     }
 
@@ -186,7 +186,7 @@ impl SiteState {
     }
 }
 
-fn build_command(request: &Request, map: &RowMap) -> (SliceIndex, UploadCommand) {
+fn build_command(request: &Request, offer: &Offer, map: &RowMap) -> (SliceIndex, UploadCommand) {
     match request {
         Request::Blocks(rows) => {
             let (RowAddress { slice, block: first_block }, _) = map.locate_row(rows.start);
@@ -194,7 +194,8 @@ fn build_command(request: &Request, map: &RowMap) -> (SliceIndex, UploadCommand)
         }
         Request::Lanes(request) => {
             let RowAddress { slice, block } = request.row;
-            (slice, UploadCommand::PullLanes { slice, block, mask: request.mask.clone() })
+            let (mask, omits_content_hash) = (request.mask.clone(), !offer.has_content_proof);
+            (slice, UploadCommand::PullLanes { slice, block, mask, omits_content_hash })
         }
     }
 }
@@ -272,7 +273,8 @@ impl Sites {
         self.commands.extend(state.content.is_proof_due().then_some((state.id, UploadCommand::ProveContent)));
         let unproven = state.digests.iter().filter(|input| input.digest == DigestPrefix::default());
         self.commands.extend(unproven.map(|&SliceInput { slice, .. }| (state.id, UploadCommand::Prove { slice })));
-        self.commands.extend(state.requests.iter().map(|(request, _)| (state.id, build_command(request, map).1)));
+        self.commands
+            .extend(state.requests.iter().map(|(request, _)| (state.id, build_command(request, &state.offer, map).1)));
     }
 
     fn close_connection(&mut self, site: SiteId, reason: &str) {
@@ -284,7 +286,8 @@ impl Sites {
 
     /// The caller has checked that `memory` has capacity for requested blocks.
     pub fn send_request(&mut self, index: usize, request: Request, map: &RowMap, memory: &Memory, now: Duration) {
-        let (state, (slice, command)) = (&mut self.states[index], build_command(&request, map));
+        let state = &mut self.states[index];
+        let (slice, command) = build_command(&request, &state.offer, map);
         let (site, is_connected) = (state.id, state.is_connected());
         if state.offer.has_content_proof && (state.content.requested_count as usize) < map.count_slices() {
             state.content.requested_count = map.count_slices() as u32;

@@ -67,7 +67,14 @@ pub enum UploadCommand {
     /// Credit for consecutive blocks. The site sends them as `Blocks` and `EncodedBlock`.
     Pull { slice: SliceIndex, first_block: u32, block_count: u32 },
     /// Credit for some lanes of a block that the site has sent before. It sends `Lanes`.
-    PullLanes { slice: SliceIndex, block: u32, mask: Arc<LaneMask> },
+    PullLanes {
+        slice: SliceIndex,
+        block: u32,
+        mask: Arc<LaneMask>,
+        /// The aggregator would ignore `Lanes::content_hash`. Releases before 0.7.0 neither set nor read it.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        omits_content_hash: bool,
+    },
     /// The site sends a `Proof`.
     Prove { slice: SliceIndex },
     /// The site sends the `ContentHashes` of all slices, in order. Only for an offer with `has_content_proof`.
