@@ -175,10 +175,11 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
     }
     node.copies.set_orders(assignment.copies, assignment.replicas);
     if let Some(revocations) = assignment.revocations {
-        if revocations != state.revocations {
+        let mut current = node.revocations.write();
+        if revocations != *current {
             node.downloads.replace_root_secret();
         }
-        state.revocations = revocations;
-        state.round.iter_mut().for_each(|live| live.close_revoked_uploads(&state.revocations));
+        *current = revocations;
+        state.round.iter_mut().for_each(|live| live.close_revoked_uploads(&current));
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::counter::Counter;
 use shardfold_config::AggregatorConfig;
 use shardfold_core::chain::SumKey;
@@ -64,6 +64,8 @@ pub struct Node {
     /// Locked while sums are neither in the index nor in `cold/`.
     pub eviction_lock: tokio::sync::Mutex<()>,
     pub state: Mutex<State>,
+    /// Each download request reads it, and must not wait for the fold. It changes only while `state` is locked too.
+    pub revocations: RwLock<Revocations>,
     disk_permits: Arc<Semaphore>,
 }
 
@@ -77,7 +79,6 @@ pub struct State {
     pub clock_copy: crate::metadata::ClockCopy,
     pub cursor: AssignmentCursor,
     pub retention: Retention,
-    pub revocations: Revocations,
     pub index: SumIndex,
     pub round: Option<LiveRound>,
     pub usage: Usage,
@@ -157,6 +158,7 @@ impl Node {
             assignment_signal: watch::Sender::new(()),
             eviction_lock: Default::default(),
             state: Mutex::default(),
+            revocations: RwLock::default(),
             scrub_requests,
             directory,
             config,

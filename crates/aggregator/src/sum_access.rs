@@ -52,7 +52,7 @@ impl SumSource for Arc<Node> {
     }
 
     fn check_revocation(&self, identity: &Identity) -> Result<()> {
-        self.state.lock().revocations.check_identity(identity)
+        self.revocations.read().check_identity(identity)
     }
 
     async fn scrub_sum(&self, stored: &StoredSum) {
