@@ -71,6 +71,11 @@ cannot identify 16 sites' values.
 | A resend may not replace accepted bytes | It does not apply. The colliding bytes can be the first that an aggregator sees |
 | The leader joins the aggregators' hashes of an offer without a proof | Not built. The digest chains the hashes of all slices, so that takes 59 MB of reports for 1,800 sites and 1,024 slices, and storing them with the sums. An old client also names no hash with its masked lanes |
 
+## The hash moves behind the setting
+
+From feature version 7 on, aggregators hash uploads only under the setting, and the client checks each block against a secret-keyed tag ([upload-hashing.md](../upload-hashing.md)).
+By default a constructed collision therefore also passes with a client of 0.5.0 or 0.6.0, and none passes with an unmodified later one.
+
 ## What is open
 
 Without the setting, both ways work. A cheating site cannot be told from an honest one with an old client, and those must keep working after an upgrade.
