@@ -257,7 +257,9 @@ impl Simulation {
         assert!(round.state != RoundState::Open || is_cutoff_kept, "P4: the cutoff has moved without a quorum");
         self.statistics.missed_deadline_count += u64::from(!round.is_live() && now_ms > round.deadline_at_ms);
         for (site, member) in round.members.iter().filter(|(site, member)| previous.members.get(site) != Some(member)) {
-            assert_eq!(member.offer, history.updates[site].offer, "P3: site {site} has another offer");
+            let mut expected_offer = history.updates[site].offer;
+            expected_offer.has_content_proof &= self.config.settings.is_content_proof_required;
+            assert_eq!(member.offer, expected_offer, "P3: site {site} has another offer");
             let is_slow = member.is_dropped && round.refusals[site].code == ErrorCode::DroppedSlow;
             // Past this time, the contract permits the drop of any site whose upload is unfinished.
             let has_overtime_ended = now_ms >= round.deadline_at_ms + round.get_max_overtime_ms();
