@@ -20,12 +20,12 @@ The compared builds were incremental and had no LTO, which makes the additions u
 From feature version 7 on, the log clears an offer's content proof unless the round requires one. Aggregators need no new rule for that. The client tags each block
 in its pass before the offer, and compares each later read with the tag before it sends a byte of it.
 
-| Two alternating runs, CPU-seconds per GB | Aggregators | Of that, BLAKE3 on the upload threads | Sites |
+| Three alternating runs, CPU-seconds per GB | Aggregators | Of that, BLAKE3 on the upload threads | Sites |
 |---|---|---|---|
-| Before | 1.88, 2.09 | 0.29, 0.28 | 2.26, 2.55 |
-| After | 1.74, 1.79 | 0.00, 0.01 | 2.29, 2.58 |
+| Before | 1.88, 2.09, 2.15 | 0.29, 0.28, 0.30 | 2.26, 2.55, 2.65 |
+| After | 1.74, 1.79, 2.02 | 0.00, 0.01, 0.01 | 2.29, 2.58, 2.93 |
 
-The gain is less than the hash, because the hash had also loaded each cold block for the addition.
+The gain of 0.13 to 0.30 is mostly less than the hash. The additions took 0.05 longer in each pair, probably because the hash had loaded each cold block for them.
 
 | Tag | CPU-seconds per GB, in cache | Outcome |
 |---|---|---|
