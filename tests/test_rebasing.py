@@ -40,9 +40,9 @@ def explain_round(cluster, round_number):
     return cluster.run_command("round", "explain", round_number).expect_success()
 
 
-def upload_later_passes(cluster, workload):
+def upload_later_passes(cluster, workload, **options):
     """Returns the round, the frozen submit of LOST_SITE and the other submits."""
-    round_number = cluster.open_round(pass_size=PASS_SIZE)
+    round_number = cluster.open_round(pass_size=PASS_SIZE, **options)
     # A late offer discards speculative work, so all offers are logged before a block is complete.
     offering = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(300))
     cluster.wait_for_offers(round_number, offering)

@@ -20,7 +20,7 @@ fuzz_target!(|input: (u8, u16, Vec<(u16, u8)>, &[u8])| {
         let _ = decode_block(codec, &changed, reference, &mut decoded);
     }
     let reference = vec![selector; block_bytes.into()];
-    for codec in [Codec::Raw, Codec::Planes(format), Codec::Difference(format), Codec::Trimmed] {
+    for codec in [Codec::Raw, Codec::Planes(format), Codec::Difference(format), Codec::Trimmed, Codec::Narrow] {
         let _ = decode_block(codec, bytes, Some(&reference), &mut reference.clone());
     }
 });

@@ -5,6 +5,7 @@ from typing import Any, Literal, TypedDict
 RoundState = Literal["open", "closed", "committed", "aborted"]
 RoundKind = Literal["average", "publish"]
 UpdateKind = Literal["weights", "deltas"]
+UpdateDtype = Literal["f32", "bf16", "mxfp8", "mxfp4"]
 Statistic = Literal["norm", "max_magnitude"]
 
 
@@ -91,6 +92,7 @@ class RoundView(_RoundBase):
     base: int | None
     optimizer: dict[str, Any] | None
     updates: UpdateKind
+    update_dtype: UpdateDtype
     max_staleness: int
     stale_bases: list[int]
     may_hold_statistics: bool
@@ -225,6 +227,7 @@ class RoundRecord(TypedDict):
     is_rollback: bool
     optimizer: dict[str, Any] | None
     updates: UpdateKind
+    update_dtype: UpdateDtype
     max_staleness: int
     opened_at_ms: int
     cutoff_at_ms: int

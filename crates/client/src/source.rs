@@ -6,6 +6,8 @@ use std::sync::Arc;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::Result;
 
+use crate::narrowing::Narrowing;
+
 /// An update's bytes in layout order. Every range can be read any number of times, from any thread.
 pub trait RangeSource: Send + Sync {
     /// Fills `buffer` with the bytes from `offset` on.
@@ -33,6 +35,11 @@ pub trait RangeSource: Send + Sync {
 
     fn measure_usage(&self) -> SourceUsage {
         SourceUsage { memory_bytes: size_of_val(self), file_count: 0 }
+    }
+
+    /// Returns how the bytes are rounded, if they are.
+    fn get_narrowing(&self) -> Option<&Narrowing> {
+        None
     }
 }
 

@@ -24,6 +24,7 @@ use self::groups::{SiteGroup, compute_group_limit, open_updates};
 use self::step::StepReplay;
 use crate::client::Client;
 use crate::files::format_list;
+use crate::narrowing::{Narrowing, apply_narrowing};
 use crate::parallel::{Worker, map_parallel};
 use crate::source::Update;
 
@@ -106,8 +107,11 @@ impl Client {
         let slices: Vec<_> = geometry.iterate_slices().collect();
         let (shared, limit) = (Arc::new((geometry, step)), compute_group_limit(&model));
         let (mut group, mut offer_roots, mut output_digests) = (SiteGroup::default(), Vec::new(), Vec::new());
+        let narrowing =
+            download.accepted.first().and_then(|(_, offer)| Narrowing::new(&model.layout, offer.update_dtype));
         for (site, offer) in &download.accepted {
-            group.add_input(sources.recv().await.expect("each site has an update")?, offer.weight);
+            let source = sources.recv().await.expect("each site has an update")?;
+            group.add_input(apply_narrowing(source, narrowing.clone()), offer.weight);
             group.is_last = Some(site) == sites.last();
             if !group.is_last && !group.has_reached(limit) {
                 continue;

@@ -9,6 +9,8 @@ mod entropy;
 mod fields;
 mod huffman;
 mod instruction_set;
+mod microscaling;
+mod narrow;
 mod partition;
 mod planes;
 #[cfg(test)]
@@ -20,6 +22,7 @@ use std::cell::RefCell;
 use serde::{Deserialize, Serialize};
 
 use crate::difference::Difference;
+pub use crate::narrow::{Span, UpdateDtype, encode_runs, encode_spans};
 use crate::trimmed::Trimmed;
 
 /// About this many values of a block choose its codec.
@@ -54,6 +57,8 @@ pub enum Codec {
     Difference(Format),
     /// Float32 values without their trailing zero bits.
     Trimmed,
+    /// The output of `encode_spans` or `encode_runs`. Only a round with a narrow `UpdateDtype` has it, which needs feature version 7.
+    Narrow,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -137,12 +142,17 @@ pub fn decode_block(
     reference: Option<&[u8]>,
     block: &mut [u8],
 ) -> Result<(), DecodeError> {
-    let value_bytes = if codec == Codec::Raw { 0 } else { count_value_bytes(block.len()) };
+    let value_bytes = match codec {
+        Codec::Raw => 0,
+        Codec::Narrow => block.len(),
+        _ => count_value_bytes(block.len()),
+    };
     let reference = reference.filter(|bytes| bytes.len() == block.len()).ok_or(DecodeError("it needs a reference"));
     let (values, remainder) = block.split_at_mut(value_bytes);
     remainder.copy_from_slice(take_bytes(&mut encoded, remainder.len())?);
     run_with_scratch(value_bytes, |scratch| match codec {
         Codec::Raw => Ok(()),
+        Codec::Narrow => narrow::decode_spans(&mut encoded, values),
         Codec::Planes(format) => planes::decode_values(&mut encoded, format, scratch, values),
         Codec::Difference(format) => {
             let (mantissa_bits, encoded) = (format.get_mantissa_bits(), &mut encoded);

@@ -12,7 +12,7 @@ use crate::digest::Digest;
 use crate::geometry::RoundKind;
 use crate::ids::{RoundId, SiteId, SliceIndex, Version};
 use crate::statistics::UpdateStatistics;
-use crate::step::UpdateKind;
+use crate::step::{UpdateDtype, UpdateKind};
 
 /// A site's promise of one finished update.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,6 +26,9 @@ pub struct Offer {
     /// What the site declares the update to be, if it does.
     #[serde(default)]
     pub updates: Option<UpdateKind>,
+    /// What the client has rounded the update to. Before feature version 7, it is `F32`.
+    #[serde(default, skip_serializing_if = "UpdateDtype::is_f32")]
+    pub update_dtype: UpdateDtype,
     /// The site loop of 0.4.0 or earlier measures the deltas of running statistics from its base plus its pending deltas.
     /// Later clients measure them from the base, and set this. It is false before feature version 5.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

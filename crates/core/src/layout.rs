@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use shardfold_codec::Format;
 
 use crate::digest::Digest;
+use crate::step::DEFAULT_UNSTEPPED_GLOBS;
 
 /// What one lane holds in an update.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,6 +56,12 @@ pub struct TensorSpec {
 impl TensorSpec {
     pub fn get_lane_count(&self) -> u64 {
         self.byte_count / self.lane_type.get_byte_width()
+    }
+
+    /// Returns whether a round's `UpdateDtype` applies: the tensor is averaged, float32, and no running statistic.
+    pub fn is_narrowable(&self) -> bool {
+        let is_statistic = DEFAULT_UNSTEPPED_GLOBS.iter().any(|glob| self.name.ends_with(glob.trim_start_matches('*')));
+        self.lane_type == LaneType::F32 && self.byte_count > 0 && !is_statistic
     }
 }
 

@@ -1,13 +1,15 @@
 //! Rounds of stale deltas and the operator's limit on magnitudes, if `Config::has_update_rules` is set.
 
 use rand::Rng;
+use shardfold_core::cluster::FeatureVersion;
 use shardfold_core::cluster::{Command, Round};
 use shardfold_core::geometry::RoundKind;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
+use shardfold_core::layout::TensorSpec;
 use shardfold_core::protocol::control::{Request, RoundOptions};
 use shardfold_core::statistics::Statistic;
-use shardfold_core::step::{Constant, UpdateKind};
+use shardfold_core::step::{Constant, UpdateDtype, UpdateKind};
 
 use crate::Simulation;
 use crate::events::{Process, SECOND};
@@ -53,6 +55,13 @@ impl Simulation {
             options.optimizer.iter_mut().for_each(|optimizer| optimizer.updates = UpdateKind::Deltas);
             options.updates = Some(UpdateKind::Deltas);
             options.max_staleness = self.random.random_range(0..=MAX_STALENESS);
+            // The state machines see only the declaration, so the sites do not round their values.
+            let state = self.get_state();
+            if state.has_feature_version(FeatureVersion::V7)
+                && state.get_model().layout.tensors.iter().any(TensorSpec::is_narrowable)
+            {
+                options.update_dtype = UpdateDtype::ALL[latest.0 as usize % UpdateDtype::ALL.len()];
+            }
         }
         options
     }
@@ -69,6 +78,7 @@ impl Simulation {
 
     /// Declares a kind in `update`, and returns the base that `site` declares. Some are invalid.
     pub(crate) fn draw_declaration(&mut self, round: &Round, site: SiteId, update: &mut Update) -> Option<RoundId> {
+        update.offer.update_dtype = round.update_rules.dtype;
         if !self.uses_update_rules() || round.shape.kind.is_publish() {
             update.offer.updates = round.update_rules.is_kind_required.then(|| round.get_update_kind());
             return round.base;

@@ -19,6 +19,7 @@ from shardfold.views import (
     RoundRecord,
     RoundView,
     SiteInfo,
+    UpdateDtype,
     UpdateKind,
     Verification,
 )
@@ -82,6 +83,7 @@ class Operator(Client):
         base: int | None = None,
         optimizer: Optimizer | Literal["none"] | None = None,
         updates: UpdateKind | None = None,
+        update_dtype: UpdateDtype = "f32",
         max_staleness: int = 0,
     ) -> RoundView:
         """Opens the next round for `sites`, or for all. `cutoff` and `deadline` count from the opening.
@@ -91,6 +93,7 @@ class Operator(Client):
 
         After a round with an optimizer, name one or "none". After a round of deltas, state `updates`. A round
         of deltas also accepts updates that were trained from up to `max_staleness` commits before `base`.
+        Its sites round their float32 deltas to `update_dtype`.
         """
         options = _build_round_options(
             sites,
@@ -100,7 +103,7 @@ class Operator(Client):
             min_sites,
             quorum,
             grace,
-            _build_step_options(optimizer, updates, max_staleness),
+            _build_step_options(optimizer, updates, update_dtype, max_staleness),
         )
         return cast(RoundView, self._call("open_round", options=options, base=base))
 
@@ -155,6 +158,7 @@ class Operator(Client):
         base: Literal["latest"] | None = None,
         optimizer: Optimizer | Literal["none"] | None = None,
         updates: UpdateKind | None = None,
+        update_dtype: UpdateDtype = "f32",
         max_staleness: int = 0,
     ) -> None:
         """Opens a round at most once in `every`. `base="latest"` bases each on the latest committed round.
@@ -171,7 +175,7 @@ class Operator(Client):
             min_sites,
             quorum,
             grace,
-            _build_step_options(optimizer, updates, max_staleness),
+            _build_step_options(optimizer, updates, update_dtype, max_staleness),
         )
         self._call("set_schedule", every=format_duration(every), options=options, is_base_latest=bool(base))
 
@@ -227,14 +231,17 @@ class Operator(Client):
 
 
 def _build_step_options(
-    optimizer: Optimizer | str | None, updates: UpdateKind | None, max_staleness: int
+    optimizer: Optimizer | str | None,
+    updates: UpdateKind | None,
+    update_dtype: UpdateDtype,
+    max_staleness: int,
 ) -> dict[str, object]:
     options: dict[str, object] = {"optimizer": optimizer}
     if isinstance(optimizer, Optimizer):
         if updates and optimizer.updates not in (None, updates):
             raise build_argument_error(f"updates={updates!r}, but the optimizer has {optimizer.updates!r}")
         options, updates = {"optimizer": optimizer.name, **vars(optimizer)}, updates or optimizer.updates
-    return {**options, "updates": updates, "max_staleness": max_staleness}
+    return {**options, "updates": updates, "update_dtype": update_dtype, "max_staleness": max_staleness}
 
 
 def _build_round_options(

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use shardfold_codec::Codec;
+use shardfold_codec::{Codec, decode_block};
 use shardfold_core::digest::{ContentHashes, SliceChecksum, SliceProof};
 use shardfold_core::fold::{BlockDigests, Payload, RowAddress};
 use shardfold_core::geometry::{Geometry, get_length};
@@ -33,7 +33,8 @@ enum PartialPayload {
         encoding: Option<((Codec, Option<u64>), usize)>,
         buffer: Option<Buffer>,
     },
-    Lanes(RowAddress, Vec<u8>, BlockDigests),
+    /// The last field is the decoded length of narrow lanes.
+    Lanes(RowAddress, Vec<u8>, BlockDigests, Option<usize>),
 }
 
 pub struct ReplyParser<'a> {
@@ -71,7 +72,8 @@ impl<'a> ReplyParser<'a> {
     pub fn parse_bytes(&mut self, mut bytes: &[u8], replies: &mut Vec<Reply>) -> io::Result<usize> {
         let mut payload_bytes = 0;
         // Masked lanes can be empty.
-        while !bytes.is_empty() || matches!(&self.partial, Some(PartialPayload::Lanes(_, lanes, _)) if lanes.is_empty())
+        while !bytes.is_empty()
+            || matches!(&self.partial, Some(PartialPayload::Lanes(_, lanes, ..)) if lanes.is_empty())
         {
             if let Some(partial) = self.partial.take() {
                 let length = bytes.len();
@@ -114,11 +116,13 @@ impl<'a> ReplyParser<'a> {
             UploadReply::EncodedBlock { slice, block, codec, length, reference } => {
                 (slice, block, 1, Some(((codec, reference), self.check_length(slice, block, length)?)))
             }
-            UploadReply::Lanes { slice, block, length, checksum, content_hash } => {
+            UploadReply::Lanes { slice, block, length, checksum, content_hash, decoded_length } => {
                 self.take_credit(1)?;
                 let lanes = vec![0; self.check_length(slice, block, length)?];
                 let digests = BlockDigests { checksum, content_hash };
-                return Ok(Some(PartialPayload::Lanes(RowAddress { slice, block }, lanes, digests)));
+                let decoded_length =
+                    decoded_length.map(|length| self.check_length(slice, block, length)).transpose()?;
+                return Ok(Some(PartialPayload::Lanes(RowAddress { slice, block }, lanes, digests, decoded_length)));
             }
             UploadReply::Proof { slice, proof } => {
                 replies.push(Reply::Proof(slice, proof));
@@ -151,7 +155,7 @@ impl<'a> ReplyParser<'a> {
         replies: &mut Vec<Reply>,
     ) -> io::Result<Option<PartialPayload>> {
         let destination = match &mut partial {
-            PartialPayload::Lanes(_, lanes, _) => lanes,
+            PartialPayload::Lanes(_, lanes, ..) => lanes,
             PartialPayload::Blocks { buffer: Some(buffer), .. } => buffer.get_bytes_mut(),
             PartialPayload::Blocks { slice, blocks, encoding, buffer } => {
                 let length =
@@ -165,7 +169,11 @@ impl<'a> ReplyParser<'a> {
         }
         self.filled_count = 0;
         match partial {
-            PartialPayload::Lanes(row, lanes, digests) => {
+            PartialPayload::Lanes(row, mut lanes, digests, decoded_length) => {
+                if let Some(length) = decoded_length {
+                    let encoded = std::mem::replace(&mut lanes, vec![0; length]);
+                    decode_block(Codec::Narrow, &encoded, None, &mut lanes)?;
+                }
                 replies.push(Reply::Payload(row, Payload::Lanes(lanes, digests)));
                 Ok(None)
             }
@@ -220,7 +228,14 @@ mod tests {
     }
 
     fn build_lanes(length: u32) -> UploadReply {
-        UploadReply::Lanes { slice: SLICE, block: 0, length, checksum: SliceChecksum::default(), content_hash: None }
+        UploadReply::Lanes {
+            slice: SLICE,
+            block: 0,
+            length,
+            checksum: SliceChecksum::default(),
+            content_hash: None,
+            decoded_length: None,
+        }
     }
 
     #[test]

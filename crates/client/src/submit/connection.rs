@@ -271,8 +271,9 @@ async fn handle_commands(
                 let end = first_block + block_count;
                 for start in (first_block..end).step_by(run_length) {
                     let blocks = start..end.min(start + run_length as u32);
-                    if sender.is_compression_due(compression) {
-                        sender.send_encoded_blocks(&mut encoder, slice, blocks).await?;
+                    let encoder = sender.is_compression_due(compression).then_some(&mut encoder);
+                    if encoder.is_some() || !session.update.offer.update_dtype.is_f32() {
+                        sender.send_encoded_blocks(encoder, slice, blocks).await?;
                     } else {
                         sender.send_blocks(slice, blocks, start + (run_length as u32) < end).await?;
                     }

@@ -23,8 +23,8 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::report::SiteReport;
-use shardfold_core::protocol::view::{RoundState, RoundView, SiteOutcome};
-use shardfold_core::step::UpdateKind;
+use shardfold_core::protocol::view::{RoundState, RoundView, SiteOutcome, SiteView};
+use shardfold_core::step::{UpdateDtype, UpdateKind};
 use tokio::sync::OnceCell;
 
 pub use self::prepare::PreparedUpdate;
@@ -99,8 +99,9 @@ impl Client {
     pub async fn submit(&self, round: RoundId, update: Update, options: &SubmitOptions) -> Result<Receipt> {
         match self.check_and_submit(round, update.clone(), options).await {
             // The repeated offer fails with `Conflict` unless `update` is the accepted one.
-            Err(error) if error.code == ErrorCode::Unauthorized && self.is_accepted_or_aborted(round).await? => {
-                let prepared = Box::pin(self.select_model(round).prepare_update(update, options.weight)).await?;
+            Err(error) if error.code == ErrorCode::Unauthorized => {
+                let dtype = self.poll_accepted_or_aborted(round).await?.ok_or(error)?.update_dtype;
+                let prepared = Box::pin(self.select_model(round).prepare_update(update, options.weight, dtype)).await?;
                 Box::pin(self.submit_prepared(round, &prepared, options)).await
             }
             outcome => outcome,
@@ -108,19 +109,20 @@ impl Client {
     }
 
     /// Sends one heartbeat, which the leader answers even if the site was revoked after its acceptance in `round`.
-    async fn is_accepted_or_aborted(&self, round: RoundId) -> Result<bool> {
+    /// Returns the view if the site is accepted or the round is aborted.
+    async fn poll_accepted_or_aborted(&self, round: RoundId) -> Result<Option<SiteView>> {
         if self.get_identity().is_operator() {
-            return Ok(false);
+            return Ok(None);
         }
         let poll = Request::PollSite { round, known_serial: 0, report: SiteReport::default() };
         match self.control.call(&poll, self.timeout).await {
-            Ok(Response::Site(view)) => Ok(match view.outcome {
+            Ok(Response::Site(view)) => Ok(Some(view).filter(|view| match &view.outcome {
                 SiteOutcome::Accepted | SiteOutcome::Committed => true,
                 SiteOutcome::Failed(error) => error.code == ErrorCode::Aborted,
                 SiteOutcome::NotOffered | SiteOutcome::Uploading => false,
-            }),
+            })),
             Err(outage) if outage.code.is_retryable() => Err(outage),
-            _ => Ok(false),
+            _ => Ok(None),
         }
     }
 
@@ -151,6 +153,7 @@ impl Client {
         };
         client.check_reference(options.reference.as_ref()).await?;
         let has_offered = client.check_admission(get_view().await?, options).await?;
+        let source = client.narrow_source(source, get_view().await?.update_dtype).await?;
         let check = match has_offered {
             true => TrainingCheck::default(),
             false => Box::pin(client.start_training_check(get_view().await?, source.clone(), options)).await?,
@@ -187,14 +190,15 @@ impl Client {
         if max_norm.or(max_magnitude).is_none() {
             return Ok(());
         }
-        let offer = client.prepare_update(update, 1).await?.offer;
+        let offer = client.prepare_update(update, 1, UpdateDtype::F32).await?.offer;
         OfferLimits::from_value_limits(max_norm, max_magnitude).check_offer(SiteId::default(), offer)
     }
 
-    /// The first step of `submit`, which does not need an open round.
-    pub async fn prepare_update(&self, update: Update, weight: u64) -> Result<PreparedUpdate> {
+    /// The first step of `submit`, which does not need an open round. `dtype` is the round's.
+    pub async fn prepare_update(&self, update: Update, weight: u64, dtype: UpdateDtype) -> Result<PreparedUpdate> {
         check_weight(weight)?;
-        self.prepare_source(self.open_update(update).await?, weight, None, &Progress::default()).await
+        let source = self.narrow_source(self.open_update(update).await?, dtype).await?;
+        self.prepare_source(source, weight, None, &Progress::default()).await
     }
 
     /// The second step of `submit`. It uses the prepared weight, not `options.weight`, and offers an unchanged update too.

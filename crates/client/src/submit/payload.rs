@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::time::Instant;
 
-use shardfold_codec::{Codec, Format};
+use shardfold_codec::{Codec, Format, encode_spans};
 use shardfold_core::digest::{SliceChecksum, SliceProof, hash_block};
 use shardfold_core::error::Error;
 use shardfold_core::geometry::get_length;
@@ -142,13 +142,15 @@ impl<'a> PayloadSender<'a> {
         Ok(())
     }
 
+    /// Sends each block in its shortest form: raw, narrow if the update is, or compressed if there is an `encoder`.
     pub async fn send_encoded_blocks(
         &mut self,
-        encoder: &mut UploadEncoder,
+        mut encoder: Option<&mut UploadEncoder>,
         slice: SliceIndex,
         blocks: Range<u32>,
     ) -> ConnectionResult<()> {
-        let (geometry, mut encoded) = (&self.session.update.geometry, Vec::new());
+        let (geometry, narrowing) = (&self.session.update.geometry, self.session.update.source.get_narrowing());
+        let (mut encoded, mut narrowed) = (Vec::new(), Vec::new());
         self.prepay_rate(slice, blocks.clone()).await;
         let buffer = self.read_blocks(slice, blocks.clone()).await?;
         let mut unsent = &buffer[..];
@@ -160,7 +162,17 @@ impl<'a> PayloadSender<'a> {
             let format = longest_run.map_or(Format::F32, |run| run.lane_type.get_codec_format());
             encoded.clear();
             let (started_at, wait) = (Instant::now(), self.session.begin_local_wait());
-            let coding = encoder.encode_block(bytes, range.start, format, &mut encoded).await;
+            let mut coding = match &mut encoder {
+                Some(encoder) => encoder.encode_block(bytes, range.start, format, &mut encoded).await,
+                None => (Codec::Raw, None),
+            };
+            if let Some(narrowing) = narrowing {
+                encode_spans(bytes, narrowing.list_spans(range), &mut narrowed);
+                if narrowed.len() < if coding.0 == Codec::Raw { bytes.len() } else { encoded.len() } {
+                    std::mem::swap(&mut encoded, &mut narrowed);
+                    coding = (Codec::Narrow, None);
+                }
+            }
             drop(wait);
             self.link.record_codec_time(started_at.elapsed());
             let (reply, wire_bytes) = match coding {
@@ -199,8 +211,14 @@ impl<'a> PayloadSender<'a> {
         let (checksum, packed) = (SliceChecksum::from_block(block, &buffer), mask.pack_lanes(geometry, lanes, &buffer));
         let content_hash = (!omits_content_hash).then(|| hash_block(&buffer));
         drop(buffer);
-        let reply = UploadReply::Lanes { slice, block, length: packed.len() as u32, checksum, content_hash };
-        self.send_reply(&reply, &packed, packed.len()).await
+        let (narrowing, range) =
+            (self.session.update.source.get_narrowing(), self.get_input_range(slice, block..block + 1));
+        let narrowed = narrowing.and_then(|narrowing| narrowing.encode_lanes(range, mask, &packed));
+        let (bytes, decoded_length) =
+            (narrowed.as_ref().unwrap_or(&packed), narrowed.as_ref().map(|_| packed.len() as u32));
+        let length = bytes.len() as u32;
+        let reply = UploadReply::Lanes { slice, block, length, checksum, content_hash, decoded_length };
+        self.send_reply(&reply, bytes, packed.len()).await
     }
 
     /// `bytes` decode to `payload_bytes`.

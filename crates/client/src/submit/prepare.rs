@@ -25,7 +25,7 @@ const BATCH_BYTES: usize = 32 << 20;
 /// A smaller update is read again in a few seconds, even from a slow disk.
 const MIN_CACHED_UPDATE_BYTES: u64 = 1 << 30;
 
-/// A validated and checksummed update. It can be submitted to any number of rounds.
+/// A validated and checksummed update. It can be submitted to any number of rounds with its `UpdateDtype`.
 #[derive(Clone)]
 pub struct PreparedUpdate {
     pub(super) source: Arc<dyn RangeSource>,
@@ -96,7 +96,8 @@ impl PreparedUpdate {
         #[cfg(feature = "failpoints")]
         let statistics = fail::eval("client-understate-magnitude", |_| PartialStatistics::default()).or(statistics);
         let (digest, statistics) = (tree.get_root(), statistics.map(Into::into));
-        let offer = Offer { weight, digest, statistics, has_content_proof: true, ..Offer::default() };
+        let update_dtype = source.get_narrowing().map(|narrowing| narrowing.dtype).unwrap_or_default();
+        let offer = Offer { weight, digest, statistics, update_dtype, has_content_proof: true, ..Offer::default() };
         #[cfg(feature = "failpoints")]
         let offer = Offer { has_content_proof: fail::eval("client-omit-content-proof", |_| ()).is_none(), ..offer };
         let tags = Arc::new(BlockTags::new(&secret, scans.into_iter().map(|scan| scan.tags).collect()));

@@ -158,6 +158,7 @@ impl MockCluster {
             Request::GetRound { round } | Request::WaitRound { round, .. } => Response::Round(RoundView {
                 optimizer: None,
                 updates: Default::default(),
+                update_dtype: Default::default(),
                 max_staleness: 0,
                 stale_bases: Vec::new(),
                 may_hold_statistics: false,
@@ -202,7 +203,12 @@ impl MockCluster {
                 state.site_report = report;
                 let is_complete = state.proven_slices.len() == self.geometry.slice_count as usize;
                 let outcome = if is_complete { SiteOutcome::Committed } else { SiteOutcome::Uploading };
-                Response::Site(SiteView { serial: 1, outcome, targets: self.download.endpoints.clone() })
+                Response::Site(SiteView {
+                    serial: 1,
+                    outcome,
+                    targets: self.download.endpoints.clone(),
+                    update_dtype: Default::default(),
+                })
             }
             Request::GetDownload { .. } if state.is_round_deleted => {
                 Response::Error(Error::new(ErrorCode::Expired, "round 1 was deleted"))

@@ -261,7 +261,12 @@ mod tests {
         confirmations.record_head(&state, "aggregator-0", &stored);
 
         let request = Request::PollSite { round: RoundId(2), known_serial: 0, report: Default::default() };
-        let response = Response::Site(SiteView { serial: 1, outcome: SiteOutcome::Accepted, targets: Vec::new() });
+        let response = Response::Site(SiteView {
+            serial: 1,
+            outcome: SiteOutcome::Accepted,
+            targets: Vec::new(),
+            update_dtype: Default::default(),
+        });
         let (head, started_at) = (Position { timeline, version: Version(9) }, Instant::now());
         assert_eq!(confirmations.confirm_response(head, &request, response.clone(), || true).await, response);
         started_at.elapsed().as_millis()

@@ -50,7 +50,11 @@ impl FeatureVersion {
 impl RoundOptions {
     /// Returns the feature version below which a node would skip one of these options.
     pub fn get_feature_version(&self) -> FeatureVersion {
-        if self.quorum.is_some() { FeatureVersion::V7 } else { FeatureVersion::default() }
+        if self.quorum.is_some() || !self.update_dtype.is_f32() {
+            FeatureVersion::V7
+        } else {
+            FeatureVersion::default()
+        }
     }
 }
 

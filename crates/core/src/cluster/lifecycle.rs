@@ -297,6 +297,8 @@ impl ClusterState {
         };
         let (now_ms, ready_at_ms) = (self.applied_at_ms, self.applied_at_ms.saturating_sub(waited_ms));
         let has_version_5 = self.has_feature_version(FeatureVersion::V5);
+        let update_dtype = self.has_feature_version(FeatureVersion::V7).then_some(offer.update_dtype);
+        let offer = Offer { update_dtype: update_dtype.unwrap_or_default(), ..offer };
         let offer = Offer { has_statistics_from_base: offer.has_statistics_from_base && has_version_5, ..offer };
         let is_content_checked = match self.has_feature_version(FeatureVersion::V7) {
             true => self.get_round_limits(self.get_round(id)?).is_content_proof_required,

@@ -283,6 +283,7 @@ impl Round {
         if self.state != RoundState::Open {
             return Err(self.build_late_error(site));
         }
+        self.check_update_dtype(offer.update_dtype)?;
         self.check_declaration(offer.updates, base, limits.newer_base)?;
         self.check_base_norm(&offer)?;
         limits.check_offer(site, offer)

@@ -315,6 +315,27 @@ fn let_site_correct_its_base_and_weight_but_not_a_decline() {
 }
 
 #[test]
+fn admit_only_offers_in_the_dtype_of_the_round() {
+    use crate::step::{UpdateDtype, UpdateKind};
+    let mut fixture = Fixture::new(3, 2, 2);
+    let options =
+        RoundOptions { updates: Some(UpdateKind::Deltas), update_dtype: UpdateDtype::Mxfp8, ..build_options(None) };
+    let mut upgrading = fixture.state.clone();
+    upgrading.feature_version = FeatureVersion::V6;
+    let refusal = upgrading.check_feature_version(&Command::OpenRound { request_id: 0, options: options.clone() });
+    assert_eq!(refusal.unwrap_err().code, ErrorCode::UpgradeRequired);
+    fixture.open_round(options);
+    let build_command = |update_dtype| {
+        let offer = Offer { update_dtype, ..build_offer(1) };
+        Command::Offer { round: RoundId(1), site: SiteId(1), offer, base: None, waited_ms: 0 }
+    };
+    assert_eq!(fixture.get_error_code(build_command(UpdateDtype::F32)), ErrorCode::UpgradeRequired);
+    assert_eq!(fixture.get_error_code(build_command(UpdateDtype::BF16)), ErrorCode::UpdateKindMismatch);
+    fixture.commit(build_command(UpdateDtype::Mxfp8));
+    assert_eq!((fixture.get_round().members.len(), fixture.get_round().refusals.len()), (1, 0));
+}
+
+#[test]
 fn close_when_all_are_decided_and_abort_below_min_sites() {
     let mut fixture = Fixture::new(4, 2, 2);
     fixture.open_round(RoundOptions { min_sites: 2, ..build_options(None) });

@@ -14,7 +14,7 @@ use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId};
 use crate::protocol::control::RoundOptions;
 use crate::statistics::Statistic;
-use crate::step::{Constant, Optimizer, UpdateKind};
+use crate::step::{Constant, Optimizer, UpdateDtype, UpdateKind};
 
 pub const MAX_STALENESS: u32 = 64;
 
@@ -22,6 +22,9 @@ pub const MAX_STALENESS: u32 = 64;
 pub struct UpdateRules {
     /// A round that release 0.2.0 stored has its kind only in its optimizer.
     pub(super) kind: UpdateKind,
+    /// What sites round their deltas to.
+    #[serde(default, skip_serializing_if = "UpdateDtype::is_f32")]
+    pub dtype: UpdateDtype,
     /// An offer must declare its kind.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_kind_required: bool,
@@ -153,6 +156,21 @@ impl Round {
         Err(Error::new(ErrorCode::Conflict, message))
     }
 
+    /// Fails unless the client has rounded its update to the round's dtype. An earlier release ignores that dtype.
+    pub(super) fn check_update_dtype(&self, dtype: UpdateDtype) -> Result<()> {
+        let (round, expected) = (self.shape.round, self.update_rules.dtype);
+        if dtype == expected {
+            return Ok(());
+        }
+        let cause = format!("round {round} takes {expected} updates, but the client offers {dtype}");
+        Err(match dtype {
+            UpdateDtype::F32 => {
+                Error::new(ErrorCode::UpgradeRequired, format!("{cause}; submit with release 0.7.0 or later"))
+            }
+            _ => Error::new(ErrorCode::UpdateKindMismatch, cause),
+        })
+    }
+
     /// Checks the `kind` and the `base` that a site declares. `newer_base` is that of `OfferLimits`.
     pub(super) fn check_declaration(
         &self,
@@ -270,7 +288,14 @@ impl ClusterState {
         let stale_bases = self.list_stale_bases(options.base, max_staleness, |id| self.load_round(id).ok());
         let kind = options.get_update_kind();
         let is_kind_required = self.has_feature_version(FeatureVersion::V4) && options.is_kind_required;
-        UpdateRules { kind, is_kind_required, max_staleness, stale_bases, ..UpdateRules::default() }
+        UpdateRules {
+            kind,
+            dtype: options.update_dtype,
+            is_kind_required,
+            max_staleness,
+            stale_bases,
+            ..UpdateRules::default()
+        }
     }
 
     /// Returns the commit that `round` continues. A rollback continues its target, and a publish none, so that no delta

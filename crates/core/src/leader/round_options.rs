@@ -2,6 +2,7 @@
 
 use crate::cluster::{ClusterState, MAX_STALENESS, Round};
 use crate::error::{Error, ErrorCode, Result};
+use crate::layout::TensorSpec;
 use crate::protocol::control::{RoundOptions, Schedule};
 use crate::step::{Optimizer, UpdateKind};
 
@@ -12,7 +13,9 @@ pub(super) fn check_new_options(state: &ClusterState, options: &RoundOptions, ha
         quorum.check_site_count(options.min_sites, state.list_invited_sites(options).len())?;
     }
     options.optimizer.iter().try_for_each(|optimizer| state.check_unstepped_globs(optimizer))?;
-    let message = describe_invalid_staleness(options, has_base).or_else(|| describe_omission(state, options));
+    let message = describe_invalid_staleness(options, has_base)
+        .or_else(|| describe_invalid_dtype(state, options))
+        .or_else(|| describe_omission(state, options));
     message.map_or(Ok(()), |message| Err(Error::new(ErrorCode::InvalidArgument, message)))
 }
 
@@ -38,6 +41,16 @@ fn describe_invalid_staleness(options: &RoundOptions, has_base: bool) -> Option<
         _ => format!("must be at most {MAX_STALENESS}"),
     };
     Some(format!("max_staleness is {}, but {requirement}", options.max_staleness))
+}
+
+fn describe_invalid_dtype(state: &ClusterState, options: &RoundOptions) -> Option<String> {
+    let requirement = match options.get_update_kind() {
+        _ if options.update_dtype.is_f32() => return None,
+        UpdateKind::Weights => "that needs --updates deltas, because rounding weights would discard the training",
+        _ if state.get_model().layout.tensors.iter().any(TensorSpec::is_narrowable) => return None,
+        _ => "that rounds only F32 tensors, and the model has none besides copied ones and running statistics",
+    };
+    Some(format!("update_dtype is {}, but {requirement}", options.update_dtype))
 }
 
 /// Sites keep sending what they sent before, so a default must not drop the optimizer or switch deltas to weights.

@@ -39,6 +39,7 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
         base: round.base,
         optimizer: round.get_optimizer().cloned(),
         updates: round.get_update_kind(),
+        update_dtype: round.update_rules.dtype,
         max_staleness: round.update_rules.max_staleness,
         stale_bases: round.update_rules.stale_bases.clone(),
         may_hold_statistics: round.get_running_statistics().is_some(),
@@ -130,7 +131,7 @@ impl Leader {
             targets.extend(aggregators.map(|(_, aggregator)| aggregator.get_endpoint()));
         }
         let serial = BuildHasherDefault::<DefaultHasher>::new().hash_one((&outcome, &targets)) | 1;
-        SiteView { serial, outcome, targets }
+        SiteView { serial, outcome, targets, update_dtype: round.update_rules.dtype }
     }
 
     /// `frozen_round` has the frozen tensors of `model`, if there are any.

@@ -29,7 +29,7 @@ use crate::layout::Layout;
 use crate::model::{FrozenTensors, Model};
 use crate::settings::{ClusterSettings, NodeSpec, SettingValue};
 use crate::statistics::Statistic;
-use crate::step::{Constant, Optimizer, UpdateKind};
+use crate::step::{Constant, Optimizer, UpdateDtype, UpdateKind};
 
 /// The time for which a coordinator holds a poll, unless it has announced a longer one with `Response::PollTime`.
 pub const LONG_POLL_MS: u64 = 1000;
@@ -319,6 +319,9 @@ pub struct RoundOptions {
     /// `None` if the operator omitted it.
     #[serde(default)]
     pub updates: Option<UpdateKind>,
+    /// What sites round their deltas to.
+    #[serde(default, skip_serializing_if = "UpdateDtype::is_f32")]
+    pub update_dtype: UpdateDtype,
     /// Updates must declare their kind. The commands of release 0.3.0 do not set it.
     #[serde(default)]
     pub is_kind_required: bool,

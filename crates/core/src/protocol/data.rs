@@ -128,6 +128,9 @@ pub enum UploadReply {
         /// `hash_block` of the same bytes. Clients before 0.5.0 send none.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         content_hash: Option<Digest>,
+        /// If set, the `length` bytes are in `Codec::Narrow`, and decode to this many.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        decoded_length: Option<u32>,
     },
     Proof {
         slice: SliceIndex,

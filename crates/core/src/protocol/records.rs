@@ -11,7 +11,7 @@ use crate::error::{Error, ErrorCode};
 use crate::geometry::{RoundKind, VectorSpec};
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
 use crate::model::Model;
-use crate::step::{Constant, Optimizer, UpdateKind};
+use crate::step::{Constant, Optimizer, UpdateDtype, UpdateKind};
 
 /// A logged request of an operator, an enrollment, or a deletion by `keep_rounds`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +52,8 @@ pub struct RoundRecord {
     pub base: Option<RoundId>,
     pub optimizer: Option<Optimizer>,
     pub updates: UpdateKind,
+    #[serde(default)]
+    pub update_dtype: UpdateDtype,
     pub max_staleness: u32,
     pub opened_at_ms: UnixMillis,
     pub cutoff_at_ms: UnixMillis,

@@ -16,7 +16,7 @@ use crate::geometry::RoundKind;
 use crate::ids::{NodeName, RoundId, SiteId, SliceIndex, UnixMillis};
 use crate::settings::{ClusterSettings, NodeRole};
 use crate::statistics::Outlier;
-use crate::step::{Constant, Optimizer, Step, UpdateKind};
+use crate::step::{Constant, Optimizer, Step, UpdateDtype, UpdateKind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -43,6 +43,9 @@ pub struct SiteView {
     pub outcome: SiteOutcome,
     /// The aggregators to which the site should have an upload connection now.
     pub targets: Vec<Endpoint>,
+    /// The round's, for an accepted site that was revoked and can no longer read the round.
+    #[serde(default, skip_serializing_if = "UpdateDtype::is_f32")]
+    pub update_dtype: UpdateDtype,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -70,6 +73,8 @@ pub struct RoundView {
     pub base: Option<RoundId>,
     pub optimizer: Option<Optimizer>,
     pub updates: UpdateKind,
+    #[serde(default)]
+    pub update_dtype: UpdateDtype,
     pub max_staleness: u32,
     /// The rounds besides `base` that an update may have been trained from, newest first.
     pub stale_bases: Vec<RoundId>,

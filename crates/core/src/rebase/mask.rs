@@ -47,6 +47,11 @@ impl LaneMask {
         }
     }
 
+    /// Returns how many of `lanes`, which count from the start of the block, are selected.
+    pub fn count_lanes(&self, lanes: Range<u64>) -> usize {
+        count_set_bits(self, lanes)
+    }
+
     /// Returns the length of `pack_lanes`'s result.
     pub fn count_packed_bytes(&self, geometry: &Geometry, lanes: Range<u64>) -> usize {
         let count_lanes = |run: &Run| count_set_bits(self, run.lane_offset..run.lane_offset + run.lane_count);

@@ -16,6 +16,7 @@ pub use arithmetic::StepBuffers;
 pub use optimizer::{Algorithm, Constant, GradientBase, Optimizer, OptimizerKind, OptimizerOptions, UpdateKind};
 pub(crate) use optimizer::{DEFAULT_UNSTEPPED_GLOBS, VARIANCE_GLOBS};
 use serde::{Deserialize, Serialize};
+pub use shardfold_codec::UpdateDtype;
 
 use crate::chain::{SumKey, SumKind, SumName};
 use crate::digest::Digest;

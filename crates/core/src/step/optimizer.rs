@@ -5,6 +5,7 @@ use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
+use super::UpdateDtype;
 use crate::chain::SumKind;
 use crate::error::{Error, ErrorCode, Result};
 use crate::protocol::control::RoundOptions;
@@ -146,6 +147,7 @@ pub struct OptimizerOptions {
     /// Adds to BatchNorm's statistics. An empty list steps every tensor.
     pub no_step: Option<Vec<String>>,
     pub max_staleness: Option<u32>,
+    pub update_dtype: Option<UpdateDtype>,
 }
 
 fn build_option_error<T>(message: String) -> Result<T> {
@@ -184,6 +186,7 @@ impl OptimizerOptions {
                 updates: self.updates,
                 is_kind_required: self.updates.is_some(),
                 max_staleness: self.max_staleness.unwrap_or(0),
+                update_dtype: self.update_dtype.unwrap_or_default(),
                 ..RoundOptions::default()
             }),
         }

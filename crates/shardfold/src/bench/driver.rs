@@ -130,6 +130,7 @@ impl<'a> Driver<'a> {
             distribution: workload.distribution,
             is_checksum_timed: is_period && !self.arguments.rounds.untimed_checksum,
             is_uncompressed,
+            update_dtype: self.arguments.rounds.update_dtype,
             has_caches: self.arguments.local.cache_count > 0,
             kept_result_bytes: keeps_results.then_some(self.result_bytes),
         };
@@ -169,7 +170,8 @@ impl<'a> Driver<'a> {
             (accepted_own_count > 0).then(|| report.sent_bytes as f64 / (accepted_own_count * update_bytes) as f64);
         report.written_bytes_per_accepted_byte =
             report.usage.aggregator_written_bytes.map(|byte_count| byte_count as f64 / report.accepted_bytes as f64);
-        report.lower_bound_seconds = self.capacity.compute_round_bound(&plans, update_bytes, self.result_bytes);
+        report.lower_bound_seconds =
+            self.capacity.compute_round_bound(&plans, self.count_upload_bytes(), self.result_bytes);
         report.lower_bound_ratio = report.lower_bound_seconds.map(|bound| report.round_seconds / bound);
 
         if let Some(operator) = &self.operator {
@@ -191,6 +193,11 @@ impl<'a> Driver<'a> {
         Ok(report)
     }
 
+    /// Returns the size of an upload in the lower bounds, which count narrowing and not compression.
+    fn count_upload_bytes(&self) -> u64 {
+        self.generator.count_upload_bytes(self.arguments.rounds.update_dtype)
+    }
+
     /// Only share 0 may call this.
     fn get_operator(&self) -> &Client {
         self.operator.as_ref().expect("share 0 has the operator's profile")
@@ -208,6 +215,8 @@ impl<'a> Driver<'a> {
         base: Option<RoundId>,
     ) -> Result<RoundView> {
         let max_staleness = base.map_or(0, |_| self.arguments.workload.max_staleness);
+        let update_dtype = self.arguments.rounds.update_dtype;
+        let is_delta = max_staleness > 0 || !update_dtype.is_f32();
         let options = RoundOptions {
             sites: Some((1..=site_count).map(SiteId).collect()),
             cutoff_ms: cutoff.as_millis() as u64,
@@ -215,7 +224,8 @@ impl<'a> Driver<'a> {
             min_sites: 1,
             base,
             pass_size: self.arguments.rounds.pass_size,
-            updates: Some(if max_staleness > 0 { UpdateKind::Deltas } else { UpdateKind::Weights }),
+            updates: Some(if is_delta { UpdateKind::Deltas } else { UpdateKind::Weights }),
+            update_dtype,
             max_staleness,
             is_optimizer_disabled: true,
             ..Default::default()
@@ -332,7 +342,7 @@ impl<'a> Driver<'a> {
         // Sites that overlap their stages can still be training at the commit.
         let overruns = sites.iter().filter_map(|site| site.trained_at.duration_since(end.time).ok());
         let period_seconds = commit_seconds + overruns.max().unwrap_or_default().as_secs_f64();
-        let sizes = [report.update_bytes, self.result_bytes];
+        let sizes = [self.count_upload_bytes(), self.result_bytes];
         let bound = self.capacity.compute_period_bound(plans, sizes, training_seconds, period.max_staleness);
         let production_scale = self.arguments.preset.compute_production_scale(report.update_bytes, true);
         report.period = Some(PeriodReport {

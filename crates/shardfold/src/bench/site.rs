@@ -12,7 +12,7 @@ use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::control::RoundSelector;
-use shardfold_core::step::UpdateKind;
+use shardfold_core::step::{UpdateDtype, UpdateKind};
 use shardfold_simulator::workload::{SiteFault, SitePlan};
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 use tokio::time::Instant;
@@ -105,6 +105,7 @@ pub struct SyntheticSite {
     profile: Profile,
     pub client: Client,
     is_uncompressed: bool,
+    update_dtype: UpdateDtype,
     has_caches: bool,
     pub references: Option<References>,
     source: Arc<FaultySource>,
@@ -163,12 +164,13 @@ impl SyntheticSite {
         let progress: [Progress; 2] = Default::default();
         let (fault, round_end) = (Mutex::new(plan.fault), OnceLock::new());
         let source = Arc::new(FaultySource { source, progress: progress[0].clone(), fault, round_end });
-        let Preparation { is_uncompressed, has_caches, .. } = *preparation;
+        let Preparation { is_uncompressed, update_dtype, has_caches, .. } = *preparation;
         Self {
             plan,
             profile,
             client,
             is_uncompressed,
+            update_dtype,
             has_caches,
             references,
             source,
@@ -204,7 +206,7 @@ impl SyntheticSite {
     pub async fn prepare_update(&self) -> Result<&PreparedUpdate> {
         let prepare_update = async || {
             let _permit = CHECKSUM_PERMITS.acquire().await;
-            self.client.prepare_update(Update::Source(self.source.clone()), self.plan.weight).await
+            self.client.prepare_update(Update::Source(self.source.clone()), self.plan.weight, self.update_dtype).await
         };
         self.update.get_or_try_init(prepare_update).await
     }
@@ -266,11 +268,12 @@ impl SyntheticSite {
     async fn upload_update(self: &Arc<Self>, round: RoundId, period: Option<Period>) -> Result<()> {
         // A site that is still downloading the base cannot code its upload against it.
         let references = self.references.clone().filter(|_| period.is_some_and(|period| period.max_staleness == 0));
+        let is_delta = !self.update_dtype.is_f32() || period.is_some_and(|period| period.max_staleness > 0);
         let [options, resumed_options] = (self.progress.clone()).map(|progress| SubmitOptions {
             is_uncompressed: self.is_uncompressed,
             max_rate: self.plan.uplink,
             base: period.map(|period| period.oldest_base),
-            updates: period.filter(|period| period.max_staleness > 0).map(|_| UpdateKind::Deltas),
+            updates: is_delta.then_some(UpdateKind::Deltas),
             reference: references.clone().map(|references| Update::Source(references.base)),
             progress,
             ..Default::default()

@@ -7,6 +7,7 @@ use shardfold_client::{RangeSource, Update};
 use shardfold_core::error::Result;
 use shardfold_core::ids::SiteId;
 use shardfold_core::layout::{LaneType, Segment};
+use shardfold_core::step::UpdateDtype;
 use shardfold_simulator::values::{Distribution, ValueGenerator};
 
 /// How many values are generated at a time.
@@ -31,6 +32,15 @@ impl UpdateGenerator {
 
     pub fn get_update_bytes(&self) -> u64 {
         self.segment_ends.last().map_or(0, |(end, _)| *end)
+    }
+
+    /// Returns the size of an update whose float32 lanes are in `dtype`.
+    pub fn count_upload_bytes(&self, dtype: UpdateDtype) -> u64 {
+        let sizes = self.segment_ends.iter().scan(0, |start, &(end, lane_type)| {
+            let dtype = if lane_type == LaneType::F32 { dtype } else { UpdateDtype::F32 };
+            Some(dtype.count_encoded_bytes((end - std::mem::replace(start, end)) as usize) as u64)
+        });
+        sizes.sum()
     }
 
     pub fn build_update(&self, data_seed: u64, site: SiteId) -> Update {

@@ -19,6 +19,7 @@ use shardfold_client::{Client, Update};
 use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
+use shardfold_core::step::UpdateDtype;
 use shardfold_simulator::values::{Distribution, MODEL_SITE};
 use shardfold_simulator::workload::{SiteFault, SitePlan};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -74,6 +75,7 @@ pub struct Preparation {
     /// Whether the sites checksum their updates in the round, instead of now.
     pub is_checksum_timed: bool,
     pub is_uncompressed: bool,
+    pub update_dtype: UpdateDtype,
     pub has_caches: bool,
     /// The size of the result, if the sites keep it as a reference.
     pub kept_result_bytes: Option<u64>,

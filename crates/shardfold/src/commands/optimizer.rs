@@ -5,9 +5,9 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::de::DeserializeOwned;
 use shardfold_core::error::Result;
 use shardfold_core::protocol::control::RoundOptions;
-use shardfold_core::step::{OptimizerKind, OptimizerOptions, UpdateKind};
+use shardfold_core::step::{OptimizerKind, OptimizerOptions, UpdateDtype, UpdateKind};
 
-pub(super) fn build_variant_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
+pub(crate) fn build_variant_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
     names: &[&'static str],
 ) -> impl TypedValueParser<Value = T> + use<T> {
     PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
@@ -23,6 +23,9 @@ pub struct OptimizerArguments {
     /// schedule or the last round of sites takes deltas]
     #[arg(long, value_parser = build_variant_parser::<UpdateKind>(&["weights", "deltas"]))]
     updates: Option<UpdateKind>,
+    /// What sites round their float32 deltas to. They then send 0.50, 0.26 or 0.13 of the bytes [default: f32]
+    #[arg(long, value_name = "DTYPE", value_parser = build_variant_parser::<UpdateDtype>(&UpdateDtype::NAMES))]
+    update_dtype: Option<UpdateDtype>,
     /// Also accept deltas that were trained from up to this many commits before the base [default: 0]
     #[arg(long, value_name = "K")]
     max_staleness: Option<u32>,
@@ -48,8 +51,30 @@ pub struct OptimizerArguments {
 
 impl OptimizerArguments {
     pub fn build_round_options(self) -> Result<RoundOptions> {
-        let Self { optimizer, updates, max_staleness, learning_rate, momentum, beta1, beta2, epsilon, no_step } = self;
-        OptimizerOptions { optimizer, updates, max_staleness, learning_rate, momentum, beta1, beta2, epsilon, no_step }
-            .build_round_options()
+        let Self {
+            optimizer,
+            updates,
+            update_dtype,
+            max_staleness,
+            learning_rate,
+            momentum,
+            beta1,
+            beta2,
+            epsilon,
+            no_step,
+        } = self;
+        OptimizerOptions {
+            optimizer,
+            updates,
+            update_dtype,
+            max_staleness,
+            learning_rate,
+            momentum,
+            beta1,
+            beta2,
+            epsilon,
+            no_step,
+        }
+        .build_round_options()
     }
 }

@@ -32,6 +32,7 @@ pub fn format_round(view: &RoundView) -> String {
     lines.extend(view.ended_at_ms.map(|time_ms| format!("  ended     after {}", format_offset(time_ms))));
     lines.extend(view.base.map(|base| format!("  base      round {base}")));
     lines.extend(has_sites.then(|| format!("  updates   {}", format_updates(view.updates, view.max_staleness))));
+    lines.extend((!view.update_dtype.is_f32()).then(|| format!("  dtype     {}", view.update_dtype)));
     lines.extend(view.optimizer.as_ref().map(|optimizer| format!("  optimizer {optimizer}")));
     for (label, sites) in [("invited", &view.invited), ("offered", &view.offered), ("accepted", &view.accepted)] {
         lines.extend(has_sites.then(|| format!("  {label:9} {}", format_sites(sites))));

@@ -16,7 +16,7 @@ use crate::protocol::archive::{ArchiveChange, ArchiveDestination};
 use crate::protocol::control::{Invitation, NewSite, RoundChange, RoundOptions, RoundSelector, Schedule};
 use crate::protocol::download::DownloadReport;
 use crate::statistics::{Statistic, UpdateStatistics};
-use crate::step::{Algorithm, Constant, Optimizer, UpdateKind};
+use crate::step::{Algorithm, Constant, Optimizer, UpdateDtype, UpdateKind};
 
 const SITE_COUNT: u64 = 3;
 const STEP_COUNT: usize = 300;
@@ -67,6 +67,7 @@ impl Generator {
             updates: Some(optimizer.updates),
             optimizer: self.choose(&[None, Some(optimizer)]),
             is_optimizer_disabled: true,
+            update_dtype: self.choose(&[UpdateDtype::F32, UpdateDtype::F32, UpdateDtype::F32, UpdateDtype::Mxfp8]),
             max_staleness: self.choose_number(0) as u32,
             quorum: self.choose_option(1000).map(|grace_ms| crate::protocol::control::Quorum {
                 site_count: self.choose_number(1) as u32,

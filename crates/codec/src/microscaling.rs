@@ -1,0 +1,231 @@
+//! The OCP Microscaling formats: groups of 32 small floats that share a power of two as their scale.
+//!
+//! An element times its scale is a BF16 number unless it underflows, so the codec computes in 16-bit lanes. A group
+//! that could underflow is shifted to higher exponents meanwhile, by integer operations. A thread that flushes
+//! subnormal values to zero therefore gets the same bits.
+
+use crate::narrow::{GROUP_LENGTH, MAX_ROUNDED_MAGNITUDE, SIGN_BIT};
+
+/// Float32 values as little-endian bytes.
+type Group = [[u8; 4]; GROUP_LENGTH];
+/// The compiler vectorizes a loop over all values of several groups, but not one over a group's bytes.
+type Batch<T> = [[T; GROUP_LENGTH]; BATCH_LENGTH];
+
+const BATCH_LENGTH: usize = 32;
+const MANTISSA_BITS: i32 = 23;
+const BF16_MANTISSA_BITS: i32 = 7;
+const EXPONENT_BIAS: i32 = 127;
+const MIN_NORMAL: i32 = 1 << MANTISSA_BITS;
+/// A subnormal float32 is its bits times 2 to the power of minus this.
+const SUBNORMAL_SHIFT: i32 = 149;
+/// The scale is an E8M0 number, whose byte is its exponent minus this.
+const MIN_SCALE_EXPONENT: i32 = -127;
+/// From this scale on, each subnormal float32 rounds to zero.
+const MIN_UNSHIFTED_SCALE_EXPONENT: i32 = -112;
+const EXPONENT_SHIFT: i32 = 64;
+
+/// The type of a group's elements.
+#[derive(Clone, Copy)]
+struct ElementType {
+    /// With the sign.
+    bit_count: i32,
+    mantissa_bits: i32,
+    min_normal_exponent: i32,
+    max_value: f32,
+}
+
+const E4M3: ElementType = ElementType { bit_count: 8, mantissa_bits: 3, min_normal_exponent: -6, max_value: 448.0 };
+const E2M1: ElementType = ElementType { bit_count: 4, mantissa_bits: 1, min_normal_exponent: 0, max_value: 6.0 };
+
+/// `CODE_BYTES` is the size of a group's elements.
+const fn get_element_type<const CODE_BYTES: usize>() -> ElementType {
+    if CODE_BYTES == GROUP_LENGTH { E4M3 } else { E2M1 }
+}
+
+#[inline(always)]
+fn load_magnitude(value: [u8; 4]) -> i32 {
+    (u32::from_le_bytes(value) & !SIGN_BIT) as i32
+}
+
+/// Returns the BF16 bits of a value that has no others.
+#[inline(always)]
+fn load_upper_half(value: [u8; 4]) -> i16 {
+    (u32::from_le_bytes(value) >> 16) as i16
+}
+
+#[inline(always)]
+fn find_max_magnitude(group: &Group) -> i32 {
+    group.iter().fold(0, |maximum, &value| maximum.max(load_magnitude(value)))
+}
+
+#[inline(always)]
+fn map_magnitudes(group: &mut Group, map_magnitude: impl Fn(i32) -> i32) {
+    for value in group {
+        *value = (u32::from_le_bytes(*value) & SIGN_BIT | map_magnitude(load_magnitude(*value)) as u32).to_le_bytes();
+    }
+}
+
+/// Returns the bits that a positive `magnitude` would have if float32's exponent field could be zero or negative.
+#[inline(always)]
+fn normalize_magnitude(magnitude: i32) -> i32 {
+    let subnormal = (magnitude as f32).to_bits() as i32 - (SUBNORMAL_SHIFT << MANTISSA_BITS);
+    if magnitude < MIN_NORMAL { subnormal } else { magnitude }
+}
+
+/// Multiplies small values by 2 to the power of `EXPONENT_SHIFT`.
+#[inline(always)]
+fn raise_exponents(group: &mut Group) {
+    map_magnitudes(group, |magnitude| (normalize_magnitude(magnitude) + (EXPONENT_SHIFT << MANTISSA_BITS)).max(0));
+}
+
+/// The inverse of `raise_exponents`. It is exact for elements, whose spacing is at least 2^-136.
+#[inline(always)]
+fn lower_exponents(group: &mut Group) {
+    map_magnitudes(group, |magnitude| {
+        let normal = magnitude - (EXPONENT_SHIFT << MANTISSA_BITS);
+        let subnormal = (magnitude & (MIN_NORMAL - 1) | MIN_NORMAL) >> (1 - (normal >> MANTISSA_BITS)).clamp(0, 31);
+        if normal < MIN_NORMAL { subnormal } else { normal }
+    });
+}
+
+impl ElementType {
+    /// Returns the exponent of the smallest scale at which `max_magnitude` does not exceed `max_value`.
+    #[inline(always)]
+    fn choose_scale_exponent(self, max_magnitude: i32) -> i32 {
+        let excess = normalize_magnitude(max_magnitude.max(1)) - self.max_value.to_bits() as i32;
+        ((excess + MIN_NORMAL - 1) >> MANTISSA_BITS).max(MIN_SCALE_EXPONENT)
+    }
+
+    /// Adds a power of two whose last bit has the elements' spacing, which rounds to nearest even, and subtracts it.
+    #[inline(always)]
+    fn round_group(self, group: &mut Group, scale_exponent: i32) {
+        let min_power = (EXPONENT_BIAS + self.min_normal_exponent + scale_exponent) << MANTISSA_BITS;
+        map_magnitudes(group, |magnitude| {
+            let power = (magnitude & -MIN_NORMAL).max(min_power);
+            let offset = f32::from_bits((power + ((MANTISSA_BITS - self.mantissa_bits) << MANTISSA_BITS)) as u32);
+            (f32::from_bits(magnitude as u32) + offset - offset).to_bits() as i32
+        });
+    }
+
+    /// Returns the BF16 bits of the smallest positive element times the scale, which is shifted if it is small.
+    #[inline(always)]
+    fn compute_unit(self, scale_exponent: i32) -> i16 {
+        let shift = if scale_exponent < MIN_UNSHIFTED_SCALE_EXPONENT { EXPONENT_SHIFT } else { 0 };
+        let exponent = self.min_normal_exponent - self.mantissa_bits + scale_exponent + shift;
+        ((EXPONENT_BIAS + exponent) << BF16_MANTISSA_BITS) as i16
+    }
+
+    /// An element's BF16 bits above those of the unit are a concave function of its code: the minimum of a line for each
+    /// power of two among the subnormal elements, and of one for all normal elements. Returns the slope of line `index`
+    /// as a shift, and its intercept. The last line is that of `mantissa_bits`.
+    #[inline(always)]
+    fn get_line(index: i32) -> (i32, i16) {
+        (BF16_MANTISSA_BITS - index, (index as i16 - 1) << BF16_MANTISSA_BITS)
+    }
+
+    #[inline(always)]
+    fn encode_value(self, bits: i16, unit: i16) -> u8 {
+        let (distance, mut magnitude, mut index) = ((bits & i16::MAX).wrapping_sub(unit), 0, 0);
+        while index <= self.mantissa_bits {
+            let (shift, intercept) = Self::get_line(index);
+            (magnitude, index) = (i16::max(magnitude, distance.wrapping_sub(intercept) >> shift), index + 1);
+        }
+        (bits >> 15 & 1 << (self.bit_count - 1) | magnitude) as u8
+    }
+
+    /// Returns BF16 bits. It ignores the bits of `code` above `bit_count`.
+    #[inline(always)]
+    fn decode_value(self, code: u8, unit: i16) -> u16 {
+        let (magnitude, mut distance, mut index) = (i16::from(code) & ((1 << (self.bit_count - 1)) - 1), i16::MAX, 0);
+        while index <= self.mantissa_bits {
+            let (shift, intercept) = Self::get_line(index);
+            (distance, index) = (distance.min((magnitude << shift) + intercept), index + 1);
+        }
+        let bits = if magnitude == 0 { 0 } else { distance.wrapping_add(unit) };
+        (i16::from(code) << (16 - self.bit_count) & i16::MIN | bits) as u16
+    }
+}
+
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
+pub(crate) fn round_groups<const CODE_BYTES: usize>(groups: &mut [Group]) {
+    let element_type = get_element_type::<CODE_BYTES>();
+    for group in groups {
+        let max_magnitude = find_max_magnitude(group);
+        let scale_exponent = element_type.choose_scale_exponent(max_magnitude);
+        if scale_exponent < MIN_UNSHIFTED_SCALE_EXPONENT {
+            raise_exponents(group);
+            element_type.round_group(group, scale_exponent + EXPONENT_SHIFT);
+            lower_exponents(group);
+        } else if max_magnitude <= MAX_ROUNDED_MAGNITUDE as i32 {
+            element_type.round_group(group, scale_exponent);
+        }
+    }
+}
+
+/// Writes the scale and the elements of each rounded group. With 4 bits, a byte's lower half is the first.
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
+pub(crate) fn encode_groups<const CODE_BYTES: usize>(groups: &[Group], output: &mut [u8]) {
+    let element_type = get_element_type::<CODE_BYTES>();
+    let (mut halves, mut units, mut codes): (Batch<i16>, Batch<i16>, Batch<u8>) = Default::default();
+    let mut packed = [[0; CODE_BYTES]; BATCH_LENGTH];
+    for (groups, output) in groups.chunks(BATCH_LENGTH).zip(output.chunks_mut(BATCH_LENGTH * (1 + CODE_BYTES))) {
+        for (half, &value) in halves.as_flattened_mut().iter_mut().zip(groups.as_flattened()) {
+            *half = load_upper_half(value);
+        }
+        for (index, group) in groups.iter().enumerate() {
+            let scale_exponent = element_type.choose_scale_exponent(find_max_magnitude(group));
+            if scale_exponent < MIN_UNSHIFTED_SCALE_EXPONENT {
+                let mut raised = *group;
+                raise_exponents(&mut raised);
+                halves[index] = raised.map(load_upper_half);
+            }
+            units[index].fill(element_type.compute_unit(scale_exponent));
+            output[index * (1 + CODE_BYTES)] = (scale_exponent - MIN_SCALE_EXPONENT) as u8;
+        }
+        let inputs = halves[..groups.len()].as_flattened().iter().zip(units.as_flattened());
+        for (code, (&bits, &unit)) in codes.as_flattened_mut().iter_mut().zip(inputs) {
+            *code = element_type.encode_value(bits, unit);
+        }
+        if CODE_BYTES < GROUP_LENGTH {
+            for (byte, &pair) in
+                packed.as_flattened_mut().iter_mut().zip(codes[..groups.len()].as_flattened().as_chunks().0)
+            {
+                *byte = (u16::from_le_bytes(pair) >> 4 | u16::from_le_bytes(pair)) as u8;
+            }
+        }
+        let packed = if CODE_BYTES < GROUP_LENGTH { packed.as_flattened() } else { codes.as_flattened() };
+        for (output, bytes) in output.chunks_exact_mut(1 + CODE_BYTES).zip(packed.chunks_exact(CODE_BYTES)) {
+            output[1..].copy_from_slice(bytes);
+        }
+    }
+}
+
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
+pub(crate) fn decode_groups<const CODE_BYTES: usize>(encoded: &[u8], groups: &mut [Group]) {
+    let element_type = get_element_type::<CODE_BYTES>();
+    let (mut units, mut codes): (Batch<i16>, Batch<u8>) = Default::default();
+    let mut packed = [[0; CODE_BYTES]; BATCH_LENGTH];
+    let load_scale_exponent = |encoded: &[u8]| i32::from(encoded[0]) + MIN_SCALE_EXPONENT;
+    for (groups, encoded) in groups.chunks_mut(BATCH_LENGTH).zip(encoded.chunks(BATCH_LENGTH * (1 + CODE_BYTES))) {
+        let encoded_groups = encoded.chunks_exact(1 + CODE_BYTES);
+        for ((units, bytes), encoded) in units.iter_mut().zip(&mut packed).zip(encoded_groups.clone()) {
+            units.fill(element_type.compute_unit(load_scale_exponent(encoded)));
+            bytes.copy_from_slice(&encoded[1..]);
+        }
+        if CODE_BYTES < GROUP_LENGTH {
+            for (pair, &byte) in codes.as_flattened_mut().as_chunks_mut().0.iter_mut().zip(packed.as_flattened()) {
+                *pair = (u16::from(byte) << 4 & 0xff00 | u16::from(byte)).to_le_bytes();
+            }
+        }
+        let codes = if CODE_BYTES < GROUP_LENGTH { codes.as_flattened() } else { packed.as_flattened() };
+        let inputs = codes.iter().zip(units.as_flattened());
+        for (value, (&code, &unit)) in groups.as_flattened_mut().iter_mut().zip(inputs) {
+            *value = (u32::from(element_type.decode_value(code, unit)) << 16).to_le_bytes();
+        }
+        for (group, encoded) in groups.iter_mut().zip(encoded_groups) {
+            if load_scale_exponent(encoded) < MIN_UNSHIFTED_SCALE_EXPONENT {
+                lower_exponents(group);
+            }
+        }
+    }
+}
