@@ -23,6 +23,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The scheduler and the spool](scheduler.md)
 - [Rebasing](rebasing.md)
 - [Dividing the log among the slowest sites](log-shares.md)
+- [Summaries on a small or slow disk](summary-space.md)
 - [A sender limit that a stall has inflated](sender-limit.md)
 - [Where the optimizer's step runs](server-optimizer.md)
 - [Model changes and frozen tensors](model-changes.md)
@@ -32,10 +33,12 @@ Each file records one design decision: the problem, the options with their numbe
 - [The upload data path](data-path.md)
 - [Fewer messages and one copy less at production's rates](batches.md)
 - [The CPU cost of streamed uploads](upload-cpu.md)
+- [Who hashes an upload, and what is left of a byte's cost](upload-hashing.md)
 - [Threads that follow the load](upload-threads.md)
 - [Stripes and round trips of a distant upload](upload-stripes.md)
 - [Uploads coded against the base round](upload-references.md)
 - [Which codecs](codecs.md)
+- [Narrow updates](narrow-updates.md)
 - [Postcard frames over TLS](transport.md)
 - [An extensible wire, and an update's identity](wire-and-digests.md)
 - [Allocator arenas](allocator-arenas.md)
@@ -52,6 +55,8 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Progress leases](progress-leases.md)
 - [Deadlines without blame](deadlines.md)
+- [Outages of many sites](outages-of-sites.md)
+- [Rounds that do not wait for absent sites](quorum.md)
 - [Overload must not look like a fault](overload.md)
 - [Shares for unequal aggregators](slow-aggregators.md)
 - [What a lost aggregator or leader costs](lost-aggregators.md)
