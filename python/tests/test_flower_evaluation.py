@@ -5,6 +5,7 @@ from test_flower_strategy import (
     DelegatingStrategy,
     NoChange,
     NoisyArgument,
+    NoisyArgumentInPlace,
     NoisyResult,
     ReadingGrid,
     build_ones,
@@ -62,7 +63,33 @@ def test_result_is_published_if_a_wrapper_configures_no_evaluation(cluster, mixi
     assert "push_messages" not in vars(strategy.grid)
 
 
-@pytest.mark.xfail(reason="N286: nothing shows that `start` will stop", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("mixin", "last_round", "expected"),
+    [
+        (NoChange, 1, {1, 2}),
+        (NoChange, 2, {1, 2, 3}),
+        (NoisyResult, 2, {1, 2.25, 3.5}),
+        (NoisyArgument, 2, {1.25, 2.5}),
+        (NoisyArgumentInPlace, 2, {1, 2.25}),
+    ],
+)
+def test_early_stop_of_a_wrapper_publishes_what_its_last_round_would(cluster, mixin, last_round, expected):  # noqa: F811
+    strategy = build_wrapper(mixin, DelegatingStrategy, cluster)
+    grid = strategy.grid = ReadingGrid(cluster)
+    checked_rounds = []
+
+    def should_stop(server_round, _result):
+        checked_rounds.append(server_round)
+        return server_round == last_round
+
+    arrays = build_record(build_ones("student"))
+    strategy.start(grid, arrays, 5, evaluate_fn=grid.read_rounds, should_stop=should_stop)
+    grid.read_rounds()
+    assert grid.values == expected
+    assert checked_rounds == list(range(1, last_round + 1))
+    assert "push_messages" not in vars(grid)
+
+
 def test_result_is_published_if_a_wrapper_stops_early_without_an_evaluation(cluster):  # noqa: F811
     strategy, arrays = (
         build_wrapper(NoChange, DelegatingStrategy, cluster),

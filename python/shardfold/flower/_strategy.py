@@ -33,7 +33,7 @@ from shardfold.flower._records import (
     read_stored_names,
     view_record,
 )
-from shardfold.flower._wrappers import RunSettings, inspect_callers
+from shardfold.flower._wrappers import RunSettings, StopObserver, inspect_callers, install_stop_observer
 from shardfold.optimizer import Optimizer
 from shardfold.views import ModelDescription, RoundView
 
@@ -85,6 +85,7 @@ class ShardfoldFedAvg(FedAvg):
         **options: Any,
     ) -> None:
         super().__init__(*arguments, **options)
+        install_stop_observer()
         self.operator = Operator(profile)
         # For the calls of a run that has reached the cluster.
         self._waiting_operator = Operator(profile, connect_timeout=OUTAGE_TIMEOUT)
@@ -125,8 +126,12 @@ class ShardfoldFedAvg(FedAvg):
         """
         with self._evaluation_cleanup, self._round_cleanup:
             result = super().start(*arguments, **options)
-            self._publish_result(result.arrays, is_final=True)
+            self._finish_run(result)
             return result
+
+    def _finish_run(self, result: Result) -> None:
+        with self._evaluation_cleanup, self._round_cleanup:
+            self._publish_result(result.arrays, is_final=True)
 
     def build_optimizer(self, server_round: int) -> Optimizer | None:
         """Returns the step that the cluster applies in `server_round`. `None` commits the mean."""
@@ -347,6 +352,8 @@ class ShardfoldFedAvg(FedAvg):
         self._finish_round(arrays)
         run = inspect_callers()
         self._wrapper_grid = None if run.adds_noise or run.outer_strategy in (None, self) else grid
+        if self._wrapper_grid is not None and isinstance(run.should_stop, StopObserver):
+            run.should_stop.callbacks.append(self._finish_run)
         if run.adds_noise and not self.fetch_results:
             raise build_argument_error("fetch_results=False leaves the wrapper no mean to add noise to")
         self._adds_noise = run.adds_noise
