@@ -31,11 +31,18 @@ SGD and Adam at learning rates from 1e-5 to 1, F32 and BF16, 1 and 8 steps, rand
 | Clamped weights | 0 | 83 |
 | A mapping that is copied in and out | 0 | 45 |
 | Master weights that are refreshed | 0 | 46 |
+| Master weights that are refreshed, and final noise | 0 | 22 |
+| A refreshed flat master that starts with a scalar | 0 | 47 |
+| A flat personal copy that starts with a scalar | 0 | 47 |
+| NumPy arrays that are copied in and out (tensors for BF16) | 0 | 45 |
 | Faulty: stale master weights | 120 | 120 |
 | Faulty: a stale flat master | 120 | 120 |
 | Faulty: a mapping that is only copied out | 118 | 116 |
+| Faulty: a stale flat master that starts with a scalar | 120 | 116 |
+| Faulty: stale master weights, and final noise | 60 | 96 |
 
-A third of the federations have a rollback, which is more than users will. The two misses are BF16 weights with Adam at 1e-5, where a step changes few values.
+A third of the federations have a rollback, which is more than users will. The mapping's two misses are BF16 weights with Adam at 1e-5, where a step changes few values.
+The misses with noise are the 60 federations with one step. [N288](bugs/N288-copies-without-matching-sample.md) has the rules for noise, flat buffers, arrays and replaced layers.
 
 DeepSpeed needs no refusal: each of its wrappers has `refresh_fp32_params`. Only some link a parameter to its master, so the loop finds the
 engine among the live modules. ZeRO stage 3 has flat partitions, which are not the rectangles that ranks exchange, and is refused.
@@ -67,7 +74,9 @@ CPU seconds for each iteration, with Adam, in one run on a loaded machine. A lat
 | 300 | 0.05 | 0.19 |
 | 10,000 | 0.56 | 1.6 |
 
+Those figures precede N288. With 10,000 tensors and no masters, its weak references and owners raised three runs from 0.59-0.87 to 0.90-1.09 for a module, and from 1.23-1.39 to 1.62-1.84 for a mapping.
+
 ## Not seen
 
-NumPy arrays, devices other than the CPU and CUDA, optimizers outside `torch.optim.Optimizer`, compiled steps, and state that only
+NumPy arrays that are not results of `Tensor.numpy()`, devices other than the CPU and CUDA, optimizers outside `torch.optim.Optimizer`, compiled steps, and state that only
 influences the weights. No GPU has run the check.

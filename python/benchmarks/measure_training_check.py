@@ -33,8 +33,18 @@ CORRECT_STYLES = (
     "weight_clamp",
     "copy_in_and_out",
     "loaded_master",
+    "loaded_master_and_noise",
+    "loaded_flat_master_after_scalar",
+    "personal_flat_copy_after_scalar",
+    "copy_in_and_out_of_arrays",
 )
-FAULTY_STYLES = ("stale_master", "stale_flat_master", "copy_out_only")
+FAULTY_STYLES = (
+    "stale_master",
+    "stale_flat_master",
+    "copy_out_only",
+    "stale_master_and_noise",
+    "stale_flat_master_after_scalar",
+)
 
 
 class Setup(NamedTuple):
@@ -53,7 +63,10 @@ def build_network(seed: int, setup: Setup) -> torch.nn.Sequential:
         torch.nn.init.zeros_(parameter)
     # An untrained tensor, as in a layer that the operator has not frozen.
     layers[1].bias.requires_grad_(False)
-    return torch.nn.Sequential(*layers).to(setup.dtype)
+    network = torch.nn.Sequential(*layers)
+    if setup.style.endswith("after_scalar"):
+        network.scale = torch.nn.Parameter(torch.ones(()))
+    return network.to(setup.dtype)
 
 
 def concatenate_samples(tensors: dict[str, torch.Tensor]) -> torch.Tensor:
@@ -76,6 +89,9 @@ class Site:
         self.groups = [self.parameters] if "flat" in setup.style else [[item] for item in self.parameters]
         self.masters = self.flatten_groups("data") if "master" in setup.style else []
         personal = list(self.other.parameters()) if setup.style == "personal_copy" else []
+        if setup.style.startswith("personal_flat"):
+            self.personal_buffer = self.flatten_groups("data")[0]
+            personal = [self.personal_buffer]
         self.optimizer = OPTIMIZERS[setup.optimizer]((self.masters or self.parameters) + personal)
 
     def flatten_groups(self, attribute: str) -> list[torch.Tensor]:
@@ -87,15 +103,20 @@ class Site:
         style = self.setup.style
         for network in (self.network, self.other) if style == "personal_copy" else (self.network,):
             network.zero_grad()
-            (network(self.inputs) - self.targets).square().mean().backward()
+            (network(self.inputs) * getattr(network, "scale", 1) - self.targets).square().mean().backward()
         if style == "clipping":
             torch.nn.utils.clip_grad_norm_(self.parameters, 0.01)
         for master, gradient in zip(self.masters, self.flatten_groups("grad"), strict=False):
             master.grad = gradient
+        if style.startswith("personal_flat"):
+            # The copy stays as near to the model as another minibatch would keep it.
+            gradient = self.flatten_groups("grad")[0]
+            self.personal_buffer.grad = gradient * (1 + torch.randn_like(gradient) / 10)
         self.optimizer.step()
         if self.masters:
-            torch.nn.utils.vector_to_parameters(torch.cat(self.masters).to(self.setup.dtype), self.parameters)
-            self.state.update(self.network.state_dict())
+            segments = torch.cat(self.masters).split([item.numel() for item in self.parameters])
+            for parameter, values in zip(self.parameters, segments, strict=True):
+                parameter.detach().copy_(values.view_as(parameter))
         for name, tensor in self.network.state_dict().items():
             if style == "moving_average":
                 self.other.state_dict()[name].lerp_(tensor, 0.1)
@@ -107,13 +128,16 @@ class Site:
     def run_iteration(self, start: dict[str, torch.Tensor]) -> tuple[bool, bool]:
         """Returns whether the check refuses the iteration, and whether the distance rule does."""
         previous = concatenate_samples(self.state)
-        self.check.record_previous_values(self.state)
+        model: dict[str, Any] = self.state
+        if self.setup.style.endswith("arrays") and self.setup.dtype == torch.float32:
+            model = {name: tensor.numpy() for name, tensor in self.state.items()}
+        self.check.record_previous_values(model)
         for name, tensor in self.state.items():
             tensor.copy_(start[name])
-        self.check.start_iteration(self.state, self.setup.style.startswith(("copy_", "moving", "personal")))
-        if self.setup.style == "copy_in_and_out":
+        self.check.start_iteration(model, self.setup.style.startswith(("copy_", "moving", "personal")))
+        if self.setup.style.startswith("copy_in_and_out"):
             self.network.load_state_dict(self.state)
-        elif self.setup.style == "loaded_master":
+        elif self.setup.style.startswith("loaded_"):
             for master, values in zip(self.masters, self.flatten_groups("data"), strict=True):
                 master.copy_(values)
         self.run_step()
@@ -121,9 +145,11 @@ class Site:
         is_near_previous = bool(2 * stepped.dist(previous) < stepped.dist(concatenate_samples(start)))
         for _ in range(self.setup.step_count - 1):
             self.run_step()
+        for parameter in self.parameters if self.setup.style.endswith("noise") else ():
+            parameter.detach().add_(torch.randn_like(parameter) / 100)
         try:
-            self.check.check_master_weights(self.state)
-            self.check.check_captured_tensors(self.state)
+            self.check.check_master_weights(model)
+            self.check.check_captured_tensors(model)
         except shardfold.InvalidInputError:
             return True, is_near_previous
         finally:

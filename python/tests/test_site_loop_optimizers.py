@@ -1,4 +1,4 @@
-"""`SiteLoop` with optimizers whose state resembles the weights, and the copies that it does not find."""
+"""`SiteLoop` with optimizers whose state resembles the weights, and with copies that are hard to identify."""
 
 import copy
 
@@ -16,6 +16,7 @@ from test_site_loop_models import (
 )
 
 import shardfold
+from shardfold._site_loop.samples import WeakTensor
 
 pytestmark = pytest.mark.timeout(TIMEOUT_SECONDS)
 
@@ -38,27 +39,150 @@ def test_asgd_trains_from_each_loaded_round(operator, client):  # noqa: F811
             assert_same_tensors(operator.fetch_state_dict(round)[1], expected.state_dict())
 
 
-@pytest.mark.xfail(reason="N288: no sample matches exactly", raises=pytest.fail.Exception, strict=True)
-@pytest.mark.parametrize("usage", ["noise", "scalar_first", "numpy", "replaced_layer"])
-def test_copy_that_no_sample_identifies_is_refused(operator, client, usage):  # noqa: F811
-    """Each case submits values that were not trained from the loaded round."""
+def add_noise(network):
+    for parameter in network.parameters():
+        parameter.detach().add_(torch.randn_like(parameter) / 100)
+
+
+def view_as_arrays(network):
+    return {name: tensor.numpy() for name, tensor in network.state_dict().items()}
+
+
+SINGLE_STEP_MARK = pytest.mark.xfail(
+    reason="N288: no hook runs between the step and the noise", raises=pytest.fail.Exception, strict=True
+)
+
+
+@pytest.mark.parametrize("layout", ["separate", "flat", "state"])
+@pytest.mark.parametrize("step_count", [2, pytest.param(1, marks=SINGLE_STEP_MARK)])
+def test_stale_master_weights_before_noise_are_refused(operator, client, layout, step_count):  # noqa: F811
+    network = build_network(1).bfloat16()
+    run_step = create_master_step(network, layout)
+    publish_and_open_round(operator, build_network(0).bfloat16().state_dict())
+    with shardfold.SiteLoop(client, network) as loop:
+        next(iter(loop))
+        for _ in range(step_count):
+            compute_gradients(network)
+            run_step()
+        add_noise(network)
+        with pytest.raises(shardfold.InvalidInputError, match="not trained from the loaded round"):
+            loop.submit()
+
+
+@pytest.mark.parametrize("layout", ["separate", "flat", "state"])
+def test_master_weights_that_become_stale_after_noise_are_refused(operator, client, layout):  # noqa: F811
+    """The masters are right in the first round. The first step of each iteration changes nothing."""
+    network = build_network(0).bfloat16()
+    run_step = create_master_step(network, layout)
+
+    def train_with_noise():
+        for scale in (0, 1, 1):
+            compute_gradients(network)
+            for parameter in network.parameters():
+                parameter.grad *= scale
+            run_step()
+        add_noise(network)
+
+    round = publish_and_open_round(operator, network.state_dict())
+    with shardfold.SiteLoop(client, network) as loop:
+        next(iter(loop))
+        train_with_noise()
+        loop.submit()
+        operator.wait_for_round(round)
+        publish_and_open_round(operator, build_network(2).bfloat16().state_dict())
+        next(iter(loop))
+        train_with_noise()
+        with pytest.raises(shardfold.InvalidInputError, match="not trained from the loaded round"):
+            loop.submit()
+
+
+@pytest.mark.parametrize("shapes", [[()], [(8,)], [(), (8,), (3,), (8,)]])
+@pytest.mark.parametrize("is_stale", [False, True])
+def test_flat_master_that_starts_with_unchanged_tensors(operator, client, shapes, is_stale):  # noqa: F811
     network, published = build_network(1), build_network(0)
-    for module in (network, published) if usage == "scalar_first" else ():
-        module.scale = torch.nn.Parameter(torch.ones(()))
-    run_step, state = create_master_step(network, "flat"), network.state_dict()
-    model = {name: tensor.numpy() for name, tensor in state.items()} if usage == "numpy" else state
-    publish_and_open_round(operator, published.state_dict())
+    for module in (network, published):
+        for index, shape in enumerate(shapes):
+            module.register_parameter(f"scale_{index}", torch.nn.Parameter(torch.ones(shape)))
+    stale_step = create_master_step(network, "flat")
+    round = publish_and_open_round(operator, published.state_dict())
+    with shardfold.SiteLoop(client, network.state_dict()) as loop:
+        next(iter(loop))
+        sum(parameter.sum() for parameter in network.parameters()).backward()
+        if is_stale:
+            stale_step()
+            with pytest.raises(shardfold.InvalidInputError, match="not trained from the loaded round"):
+                loop.submit()
+            return
+        create_master_step(network, "flat")()
+        loop.submit()
+    assert operator.fetch_state_dict(round)[1]["0.weight"].equal(published[0].weight - 1)
+
+
+@pytest.mark.parametrize("usage", ["numpy", "numpy_converted_early", "replaced_layer"])
+def test_view_that_its_module_stops_using_is_refused(operator, client, usage):  # noqa: F811
+    network = build_network(1)
+    model = network.state_dict() if usage == "replaced_layer" else view_as_arrays(network)
+    if usage == "numpy_converted_early":
+        network.to(memory_format=torch.channels_last)
+    publish_and_open_round(operator, build_network(0).state_dict())
     with shardfold.SiteLoop(client, model) as loop:
         next(iter(loop))
-        if usage == "numpy":
-            train_network(network.to(memory_format=torch.channels_last))
-        elif usage == "replaced_layer":
+        if usage == "replaced_layer":
             network[0] = copy.deepcopy(network[0])
-            train_network(network)
         else:
-            sum(parameter.sum() for parameter in network.parameters()).backward()
-            run_step()
-        for parameter in network.parameters() if usage == "noise" else ():
-            parameter.detach().add_(torch.randn_like(parameter) / 100)
-        with pytest.raises(shardfold.InvalidInputError, match="copy"):
+            network.to(memory_format=torch.channels_last)
+        train_network(network)
+        with pytest.raises(shardfold.InvalidInputError, match=r"'0\.weight' is a copy"):
             loop.submit()
+
+
+@pytest.mark.parametrize("usage", ["views", "copies", "converted", "replaced_layer"])
+def test_arrays_of_an_untrained_layer_beside_a_moving_average_are_accepted(operator, client, usage):  # noqa: F811
+    network, expected = build_network(1), build_network(0)
+    average = copy.deepcopy(network)
+    arrays = view_as_arrays(copy.deepcopy(network) if usage == "copies" else network)
+    round = publish_and_open_round(operator, expected.state_dict())
+    for module in (network, expected):
+        module[0].requires_grad_(False)
+    with shardfold.SiteLoop(client, arrays) as loop:
+        next(iter(loop))
+        if usage == "converted":
+            network.double().float()
+        elif usage == "replaced_layer":
+            network[0], network[2] = copy.deepcopy(network[0]), copy.deepcopy(network[2])
+        network.load_state_dict({name: torch.tensor(array) for name, array in arrays.items()})
+        train_network(network)
+        for name, tensor in network.named_parameters():
+            average.state_dict()[name].lerp_(tensor.detach(), 0.1)
+        for name, array in view_as_arrays(network).items():
+            arrays[name][...] = array
+        loop.submit()
+    assert_same_tensors(operator.fetch_state_dict(round)[1], train_network(expected).state_dict())
+
+
+def test_module_that_temporarily_holds_personal_master_weights_is_accepted(operator, client):  # noqa: F811
+    network, expected = build_network(1), build_network(0)
+    run_personal_step, personal = create_master_step(network, "flat"), copy.deepcopy(network.state_dict())
+    round = publish_and_open_round(operator, expected.state_dict())
+    with shardfold.SiteLoop(client, network) as loop:
+        next(iter(loop))
+        trained = copy.deepcopy(train_network(network).state_dict())
+        network.load_state_dict(personal)
+        for _ in range(3):
+            compute_gradients(network)
+            run_personal_step()
+        network.load_state_dict(trained)
+        loop.submit()
+    assert_same_tensors(operator.fetch_state_dict(round)[1], train_network(expected).state_dict())
+
+
+def test_weak_tensor_neither_keeps_nor_reallocates_memory():
+    tensor = torch.arange(12.0).view(3, 4)
+    weak_tensor = WeakTensor(tensor[1:].T)
+    assert weak_tensor.take_sample().values[:3].tolist() == [4, 8, 5]
+    tensor.untyped_storage().resize_(0)
+    assert weak_tensor.take_sample() is None
+    assert tensor.untyped_storage().nbytes() == 0
+    tensor.untyped_storage().resize_(48)
+    del tensor
+    assert weak_tensor.take_sample() is None
