@@ -29,6 +29,23 @@ The simulator gives the fold the leader's two reserves too, so `plan` showed lit
 
 Inputs keep the old rule, because the leader relies on `is_spooling`. If a sum still finds no space, the log is discarded for the rest of the round, as before.
 
+## Real processes
+
+`bench --workload production-rate --seed 9127 --update-size 112MB`, and with `--disk-limit 2867MB`, which stands for 48 GB. The builds alternated on an idle machine with 32 AMD EPYC cores,
+on loopback, with one disk for both aggregators. All results were verified. The first pair's host was short of CPU.
+
+| | Large disk, 3884d46 | fc64153 | Small disk, 3884d46 | fc64153 |
+|---|---|---|---|---|
+| Period in seconds; the bound is 35.8 | 91.0, 77.8, 73.8 | 81.7, 71.3, 71.1 | 119.5, 139.7 | 84.7, 76.3 |
+| Sent | 1.14 to 1.16 | 1.14 to 1.15 | 1.58, 1.51 | 1.17, 1.23 |
+| Written | 0.104 | 0.069 | 0.059 | 0.071 |
+| Time waiting for sites | 19, 11, 7% | 11, 7, 7% | 42, 53% | 20, 14% |
+| Time waiting for the disk | 17, 9, 13% | 17, 8, 8% | 0% | 4, 1% |
+| Aggregator CPU-seconds | 495, 417, 415 | 468, 427, 427 | 489, 461 | 492, 458 |
+
+The large disk is faster in each pair, but the ranges overlap. These runs have 6% of the full length, which flatters the write queue and makes the site timeout of 6 s count three times as much.
+No run had the full length.
+
 ## What each gains
 
 **Simulated** uploads at full length, with one seed: 1,800 sites x 1,875 MB of weights, 2 aggregators of 2.9 GB/s with 6 cores, 20 dropouts, 4% restarts, a disk of 500 MB/s.
