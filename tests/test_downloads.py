@@ -104,6 +104,7 @@ def start_fetch(cluster, site, **options):
     return fetch
 
 
+@pytest.mark.isolated_cores
 def test_early_site_overtakes_a_late_one_unless_it_hangs(start_published_cluster):
     cluster = start_published_cluster(range(1, 101), max_egress="2MB/s")
     late = start_fetch(cluster, 100)
@@ -125,6 +126,7 @@ def test_overtaken_site_receives_no_block_twice(start_published_cluster):
     assert late.wait_for_exit().expect_success()["wire_bytes"] == RESULT_BYTES
 
 
+@pytest.mark.isolated_cores
 def test_site_that_downloads_again_does_not_starve_a_late_one(start_published_cluster):
     cluster = start_published_cluster(range(1, 101), max_egress="3MB/s")
     cluster.fetch_round(2, site=1)

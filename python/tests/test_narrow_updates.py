@@ -25,6 +25,15 @@ pytestmark = pytest.mark.timeout(2 * TIMEOUT_SECONDS)
 narrow_tensor = runpy.run_path(EXAMPLES_DIRECTORY.parent / "tests/support/narrowing.py")["narrow_tensor"]
 
 
+@pytest.fixture
+def cluster():
+    """Replaces the shared cluster, which would refuse a default round after a round of deltas."""
+    model = build_model(0).state_dict()
+    with shardfold.LocalCluster(model, SITES, aggregators=2, coordinators=1) as cluster:
+        cluster.connect_operator().publish(model)
+        yield cluster
+
+
 def narrow_state(state, dtype):
     return {
         name: torch.tensor(narrow_tensor(tensor.numpy(), dtype)) if tensor.dtype == torch.float32 else tensor
