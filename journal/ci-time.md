@@ -52,6 +52,7 @@ The gain of each decision alone was not measured: a run takes too long, and the 
 | `test_two_old_disks_and_a_coordinator_that_missed_a_change_do_not_resume` | The killed leader's socket delivered the change after the partition | The connections are reset first |
 | The fault `rollback` | At a load average of 400, the first aggregator reported 4.2 s after the election, and `recover` waits 2 s | The harness repeats `recover` |
 | `test_download_leaves_a_slow_cache_after_a_delayed_sample` | Probably that each sample of 300 kB took over 150 ms, at a load average of 400 | `isolated_cores` |
+| `test_site_that_downloads_again_does_not_starve_a_late_one` | Probably that the late site lacked CPU time at a load average of 240, and so yielded the link by design. The other site got 0.503 of the result, and gets 0 to 0.11 on free cores. With 0.6.0, pausing the late site for half of the time gave 0.01, 0.62 and 0.63. A wrong guess was a slow final `fsync`: beside three writers it took at most 0.07 s | `isolated_cores` |
 
 ## Runs
 | Run | Cores of the run, and of other load (means) | Time | Result |
@@ -59,6 +60,7 @@ The gain of each decision alone was not measured: a run takes too long, and the 
 | 1 | about 7, and 22 | stopped after 31 min | One failure in 900 process tests |
 | 2 | 13, and 15 | 20 min 23 s | One failure, in a test of the stages that inherited an ignored SIGINT |
 | 3 | 15, and 14 | 18 min 34 s | One failure, [N390](bugs/N390-restore-check-outlasts-its-term.md) |
+| 4 | Not sampled. Fault tests ran on 4 cores, and other builds in its first minutes | 15 min 9 s | Two failures: the order of downloads, and a test that left the shared cluster in a round of deltas |
 
 On 2 cores, a sample of 77 process tests took 251 s with the plugin, and 311 s with the former 3 workers (one run each, at the same time on different
 cores). No whole run on 2 cores was made. The CPU times above add up to more than 90 minutes on 2 cores, as did the former ones.

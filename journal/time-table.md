@@ -58,3 +58,36 @@ with the large disk, in which the ingress falls to 1.4 to 4.2 GB/s. In the last 
 3. The first 25 s of 246 are lost at the start. The first site offers after 8 s, and the ingress is still empty at 15 s.
 
 A wrong guess was that only a run of full length shows the small disk's cost. That run took 29.1 minutes, and this one scales to 29.2 in a third of the time.
+
+## With compressed summaries and without the aggregators' hash, at b4e0d67
+
+These runs have the large disk and `--update-size 192MB`, a tenth of the length, and alternated with 0.6.0 on another machine of the same kind.
+[summary-space.md](summary-space.md) and [upload-hashing.md](upload-hashing.md) have each change by itself.
+
+| | b4e0d67 | 0.6.0 |
+|---|---|---|
+| Period, three runs | 101.1, **102.8**, 103.2 s | 111.6, **111.8**, 123.7 s |
+| In production | 16.7 minutes | 18.2 minutes |
+| Over the limit of 61.5 s | 1.67 | 1.82 |
+| Seconds until 50%, 90%, 99% and all of the sites have downloaded | 27, 48, 51, 52 | |
+| Offered | 30, 51, 56, 57 | |
+| Sent their first byte | 49, 73, 77, 77 | |
+| Sent their last byte | 76, 102, 102, 102 | |
+| Been accepted | 76, 102, 103, 103 | |
+| The aggregators' time: new bytes; resends; waiting for the disk; for sites; idle | 63%; 7%; 1%; 17%; 12% | |
+| Use of the aggregators' cores; the sites'; the ingress | 73%; 57%; 65% | |
+| Aggregator; site CPU-seconds for each accepted GB | 1.76; 4.12 | 1.96; 3.89 |
+| Bytes sent; written, for each accepted byte | 1.14; 0.071 | 1.13; 0.105 |
+
+The disk is no longer the limit. Three parts remain:
+
+| Seconds | What limits them |
+|---|---|
+| 0 to 13 | The start: the ingress is empty, although the first site offers after 4 s |
+| 13 to 87 | The CPU: about 7 of 8 cores are busy, the ingress carries 5.0 of 5.8 GB/s, and compression saves only 2% of the upload |
+| 87 to 103 | The tail: the last dropouts' timeouts and resends, at under 1 GB/s. The last site is the highest ID, which is slow and has a fault |
+
+A tenth of the length overstates the tail, because the site timeout does not shrink below 6 s, which is 59 s in production.
+
+The refusals of untrained and diverged updates alone (c250460) took 141.5, 143.7 and 144.9 s, against 128.6, 132.3 and 145.5 s for 0.6.0. That host was contended,
+and each run's period followed its wait for the host's CPUs, so this shows neither a cost nor its absence.
