@@ -355,10 +355,12 @@ class _Checker:
                 yield Violation("availability", f"a site got no answer: {submit}")
 
     def is_abort_permitted(self, opened: Open, outcome: Observation) -> bool:
-        """The operator asked for it, or two aggregators' machines were failing for two site timeouts."""
+        """The operator asked for it, or no holder was up while two machines failed for two site timeouts."""
+        if self.select_records(Abort, round=outcome.round):
+            return True
         failures = self.list_failures(opened.start, outcome.end, opened.start, only_disks=False)
         aggregator_failures = [failure for failure in failures if not _is_coordinator(failure[0])]
-        return bool(self.select_records(Abort, round=outcome.round)) or any(
+        return "no holder" in (outcome.abort_reason or "") and any(
             self.get_machine(first_node) != self.get_machine(second_node)
             and min(first_end, second_end, outcome.end) - max(first_start, second_start, opened.start)
             >= 2 * self.settings.site_timeout_seconds

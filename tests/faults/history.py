@@ -79,6 +79,7 @@ class Observation:
     refused: list[dict]
     start: float
     end: float
+    abort_reason: str | None = None
 
 
 @dataclass(frozen=True)

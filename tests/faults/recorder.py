@@ -103,7 +103,7 @@ class Recorder:
         start = time.time()
         shown = self._run_until_answered("round", "show", round_number).expect_success()
         fields = (shown[name] for name in ("state", "offered", "accepted", "refused"))
-        observation = Observation(round_number, *fields, start, time.time())
+        observation = Observation(round_number, *fields, start, time.time(), shown["abort_reason"])
         self.history.add_record(observation)
         return observation
 

@@ -66,6 +66,7 @@ ABORTED = {
     "fetch": replace(FIRST["fetch"], start=230, end=231),
     **{f"submit{site}": replace(SECOND[f"submit{site}"], exit_code=4) for site in (1, 2, 3)},
 }
+WITHOUT_HOLDER = {**ABORTED, "outcome": replace(ABORTED["outcome"], abort_reason="no holder of slice 0")}
 
 
 def build_history(changes):
@@ -222,16 +223,23 @@ CASES = {
     ),
     "dead site dropped": ({**WITHOUT_SITE_3, "fault": SiteFault("die", 2, 3, 205, None)}, set()),
     "abort without cause": (ABORTED, {"availability"}),
-    "abort without both holders": (
+    "abort for another reason without both holders": (
         {
             **ABORTED,
+            "fault": MachineFault("holder-outage", ["aggregator-0", "aggregator-1"], "intact", 201, 225),
+        },
+        {"availability"},
+    ),
+    "abort without both holders": (
+        {
+            **WITHOUT_HOLDER,
             "fault": MachineFault("holder-outage", ["aggregator-0", "aggregator-1"], "intact", 201, 225),
         },
         set(),
     ),
     "abort soon after both holders failed": (
         {
-            **ABORTED,
+            **WITHOUT_HOLDER,
             "fault": MachineFault("holder-outage", ["aggregator-0", "aggregator-1"], "intact", 210, 240),
         },
         {"availability"},
