@@ -61,6 +61,7 @@ The gain of each decision alone was not measured: a run takes too long, and the 
 | 2 | 13, and 15 | 20 min 23 s | One failure, in a test of the stages that inherited an ignored SIGINT |
 | 3 | 15, and 14 | 18 min 34 s | One failure, [N390](bugs/N390-restore-check-outlasts-its-term.md) |
 | 4 | Not sampled. Fault tests ran on 4 cores, and other builds in its first minutes | 15 min 9 s | Two failures: the order of downloads, and a test that left the shared cluster in a round of deltas |
+| 5 | Not sampled. Fault tests ran on 4 cores in its first minutes | 16 min 26 s | All tests passed, and mypy failed |
 
 On 2 cores, a sample of 77 process tests took 251 s with the plugin, and 311 s with the former 3 workers (one run each, at the same time on different
 cores). No whole run on 2 cores was made. The CPU times above add up to more than 90 minutes on 2 cores, as did the former ones.

@@ -88,7 +88,7 @@ class Site:
         self.parameters = [item for item in self.network.parameters() if item.requires_grad]
         self.groups = [self.parameters] if "flat" in setup.style else [[item] for item in self.parameters]
         self.masters = self.flatten_groups("data") if "master" in setup.style else []
-        personal = list(self.other.parameters()) if setup.style == "personal_copy" else []
+        personal: list[torch.Tensor] = [*self.other.parameters()] if setup.style == "personal_copy" else []
         if setup.style.startswith("personal_flat"):
             self.personal_buffer = self.flatten_groups("data")[0]
             personal = [self.personal_buffer]
@@ -114,7 +114,7 @@ class Site:
             self.personal_buffer.grad = gradient * (1 + torch.randn_like(gradient) / 10)
         self.optimizer.step()
         if self.masters:
-            segments = torch.cat(self.masters).split([item.numel() for item in self.parameters])
+            segments = torch.split(torch.cat(self.masters), [item.numel() for item in self.parameters])
             for parameter, values in zip(self.parameters, segments, strict=True):
                 parameter.detach().copy_(values.view_as(parameter))
         for name, tensor in self.network.state_dict().items():
