@@ -12,9 +12,9 @@ use shardfold_core::ids::{NodeName, RoundId, SiteId, Version};
 use shardfold_core::layout::{LaneType, Layout};
 use shardfold_core::model::Model;
 use shardfold_core::protocol::control::{RoundChange, RoundOptions, Schedule};
+use shardfold_core::protocol::optimizer_options::OptimizerOptions;
 use shardfold_core::settings::SettingValue;
 use shardfold_core::statistics::Statistic;
-use shardfold_core::step::OptimizerOptions;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -85,7 +85,7 @@ struct UploadArguments {
     round: Option<RoundId>,
     weight: u64,
     base: Option<RoundId>,
-    updates: Option<shardfold_core::step::UpdateKind>,
+    updates: Option<shardfold_core::update_kind::UpdateKind>,
     #[serde(default)]
     is_unchanged_allowed: bool,
     max_rate: Option<String>,

@@ -7,8 +7,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardfold_core::chain::SumKey;
 use shardfold_core::ids::{RoundId, RoundSet};
+use shardfold_core::sum_name::SumKey;
 
 use crate::node::Node;
 use crate::scrub::try_list_cold_sums;

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::counter::Counter;
 use shardfold_config::AggregatorConfig;
-use shardfold_core::chain::SumKey;
 use shardfold_core::collect::Retention;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::geometry::VectorSpec;
@@ -18,6 +17,7 @@ use shardfold_core::ids::TimelineId;
 use shardfold_core::protocol::assignment::{AssignmentCursor, HeldSum};
 use shardfold_core::protocol::report::FileSystem;
 use shardfold_core::step::StepOrder;
+use shardfold_core::sum_name::SumKey;
 use shardfold_transport::{ControlClient, RateLimiter, TlsContext};
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 

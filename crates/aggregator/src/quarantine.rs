@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use shardfold_core::chain::SumKey;
 use shardfold_core::collect::Retention;
 use shardfold_core::protocol::report::MAX_QUARANTINED_KEY_COUNT;
+use shardfold_core::sum_name::SumKey;
 
 use crate::store::{StoredSum, UnidentifiedFile, is_read_failure};
 

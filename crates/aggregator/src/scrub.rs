@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use shardfold_core::chain::SumKind;
 use shardfold_core::fold::ContentHasher;
 use shardfold_core::ids::{RoundId, RoundSet};
+use shardfold_core::sum_name::SumKind;
 use tokio::sync::{mpsc, watch};
 
 use crate::budget::DISK_CHUNK_BYTES;

@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use shardfold_core::arithmetic::InvalidLane;
-use shardfold_core::chain::SumKey;
 use shardfold_core::digest::Digest;
 use shardfold_core::fold::ContentHasher;
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::control::Request;
 use shardfold_core::step::{StepBuffers, StepOrder};
+use shardfold_core::sum_name::SumKey;
 
 use crate::budget::STEP_LANE_COUNT;
 use crate::buffer::Buffer;

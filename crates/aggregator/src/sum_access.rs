@@ -4,10 +4,10 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use shardfold_core::chain::{SumKey, SumKind, SumName};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::assignment::HeldSum;
+use shardfold_core::sum_name::{SumKey, SumKind, SumName};
 
 use crate::buffer::Buffer;
 use crate::node::{Node, State};

@@ -3,9 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
-use shardfold_core::chain::SumKey;
 use shardfold_core::error::Result;
 use shardfold_core::protocol::assignment::HeldSum;
+use shardfold_core::sum_name::SumKey;
 
 use crate::buffer::Buffer;
 use crate::store::{StoredSum, SumWriter};

@@ -2,9 +2,9 @@
 
 use std::io;
 
-use shardfold_core::chain::{SumKey, SumName};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
+use shardfold_core::sum_name::{SumKey, SumName};
 
 use crate::buffer::Buffer;
 use crate::store::{StoredSum, SumReader};

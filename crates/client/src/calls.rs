@@ -1,7 +1,8 @@
 //! Typed calls to the coordinators. `protocol::control::Request` says who may make each.
 
-use shardfold_core::cluster::FeatureVersion;
+use shardfold_core::constant::Constant;
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::ids::{NodeName, RoundId, SiteId};
 use shardfold_core::protocol::control::{
     MAX_PAGE_LENGTH, NewSite, Request, Response, RoundChange, RoundOptions, Schedule,
@@ -12,7 +13,6 @@ use shardfold_core::protocol::view::{
 };
 use shardfold_core::settings::{ClusterSettings, NodeSpec, SettingValue};
 use shardfold_core::statistics::Statistic;
-use shardfold_core::step::Constant;
 
 use crate::client::{Client, expect_response};
 

@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 use crate::arithmetic::Weighting;
 use crate::digest::Digest;
 use crate::geometry::RoundKind;
-use crate::ids::{RoundId, SiteId, SliceIndex, Version};
+use crate::ids::{RoundId, SiteId, Version};
 use crate::statistics::UpdateStatistics;
-use crate::step::{UpdateDtype, UpdateKind};
+use crate::sum_name::{SumKind, SumName};
+use crate::update_kind::{UpdateDtype, UpdateKind};
 
 /// A site's promise of one finished update.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -82,36 +83,6 @@ pub struct Member {
 }
 
 pub type Members = BTreeMap<SiteId, Member>;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum SumKind {
-    /// Float32 totals. The content digest is the `SliceChecksum` of its blocks.
-    Partial,
-    /// The result's bytes. The content digest is their BLAKE3 hash.
-    Final,
-    // Optimizer state: one float32 for each lane. The content digest is the BLAKE3 hash.
-    Velocity,
-    FirstMoment,
-    SecondMoment,
-    /// The result before it is rounded to 16 bits.
-    MasterWeights,
-}
-
-/// Names one pass's output across all slices.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SumName {
-    pub round: RoundId,
-    pub kind: SumKind,
-    /// The hash of the ordered prefix of (site, weight, digest).
-    pub prefix: Digest,
-}
-
-/// Names one slice of one pass's output.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SumKey {
-    pub name: SumName,
-    pub slice: SliceIndex,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Pass {

@@ -2,10 +2,10 @@
 
 use std::collections::HashSet;
 
-use crate::chain::{SumKind, SumName};
 use crate::ids::{RoundId, RoundSet};
 use crate::protocol::assignment::Assignment;
 use crate::protocol::metadata::MetadataHead;
+use crate::sum_name::{SumKind, SumName};
 
 /// The rounds that coordinators would keep if they were restored now, by the head that this aggregator has stored.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -107,3 +107,8 @@ impl Error {
 }
 
 pub type Result<T> = std::result::Result<T, Error>;
+
+/// Returns an `InvalidArgument` error with `message` unless `condition` holds.
+pub(crate) fn check_argument(condition: bool, message: impl FnOnce() -> String) -> Result<()> {
+    if condition { Ok(()) } else { Err(Error::new(ErrorCode::InvalidArgument, message())) }
+}

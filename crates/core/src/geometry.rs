@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::chain::{SumKey, SumKind};
 use crate::digest::Digest;
 use crate::ids::SliceIndex;
 use crate::layout::{LaneType, Layout, Segment};
+use crate::sum_name::{SumKey, SumKind};
 
 pub(crate) const MIN_BLOCK_BYTES: u64 = 16 << 10;
 const MAX_BLOCK_BYTES: u64 = 128 << 10;

@@ -6,7 +6,11 @@ use serde::{Deserialize, Serialize};
 use shardfold_codec::Format;
 
 use crate::digest::Digest;
-use crate::step::DEFAULT_UNSTEPPED_GLOBS;
+
+/// BatchNorm's statistics are estimates, not parameters: momentum could make a variance negative.
+pub(crate) const DEFAULT_UNSTEPPED_GLOBS: [&str; 4] =
+    ["*running_mean", VARIANCE_GLOBS[0], "*moving_mean", VARIANCE_GLOBS[1]];
+pub(crate) const VARIANCE_GLOBS: [&str; 2] = ["*running_var", "*moving_variance"];
 
 /// What one lane holds in an update.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -4,9 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::constant::Constant;
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::SiteId;
-use crate::step::Constant;
 
 /// The ratio to the median beyond which a statistic makes its site an outlier.
 pub(crate) const OUTLIER_RATIO: f32 = 10.0;

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use shardfold_core::chain::SumKey;
 use shardfold_core::collect::Retention;
 use shardfold_core::fold::Carryover;
 use shardfold_core::geometry::{Geometry, VectorSpec};
@@ -16,6 +15,7 @@ use shardfold_core::protocol::assignment::{Assignment, AssignmentCursor, CopyOrd
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::report::{AggregatorReport, ColdInventory, REPORT_INTERVAL_MS, Resources, SumChanges};
 use shardfold_core::step::StepOrder;
+use shardfold_core::sum_name::SumKey;
 
 use crate::Simulation;
 use crate::config::{get_aggregator_name, parse_aggregator_index};

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use shardfold_core::chain::{SumKey, SumKind};
 use shardfold_core::cluster::{Acceptance, Command, Outcome, Round};
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{ErrorCode, Result};
@@ -12,6 +11,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::{Incarnation, RoundId, SiteId, SliceIndex, Version};
 use shardfold_core::protocol::control::{Request, RequestTag};
 use shardfold_core::protocol::view::{Download, RoundState, SiteOutcome};
+use shardfold_core::sum_name::{SumKey, SumKind};
 
 use crate::Simulation;
 use crate::config::{get_site_id, get_site_index, parse_aggregator_index};

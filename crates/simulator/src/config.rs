@@ -11,7 +11,7 @@ use shardfold_core::ids::{NodeName, SiteId};
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 use shardfold_core::protocol::control::RoundOptions;
 use shardfold_core::settings::{ClusterSettings, Genesis, NodeRole, NodeSpec, SpoolPolicy};
-use shardfold_core::step::UpdateKind;
+use shardfold_core::update_kind::UpdateKind;
 
 use crate::events::{MILLISECOND, SECOND};
 

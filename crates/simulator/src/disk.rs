@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use shardfold_core::chain::SumKey;
 use shardfold_core::cluster::ClusterState;
 use shardfold_core::digest::Digest;
 use shardfold_core::fold::{BlockBuffer, ContentHasher};
 use shardfold_core::ids::DiskId;
 use shardfold_core::protocol::assignment::HeldSum;
+use shardfold_core::sum_name::SumKey;
 
 #[derive(Debug)]
 struct Allocation {

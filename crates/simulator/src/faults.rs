@@ -2,12 +2,12 @@
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use shardfold_core::chain::SumKey;
 use shardfold_core::cluster::Acceptance;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{DiskId, RoundId};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::view::SiteOutcome;
+use shardfold_core::sum_name::SumKey;
 
 use crate::Simulation;
 use crate::config::{get_site_id, parse_aggregator_index};

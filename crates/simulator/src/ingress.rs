@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use rand::Rng;
-use shardfold_core::chain::SumKey;
+use shardfold_core::sum_name::SumKey;
 
 use crate::Simulation;
 use crate::events::{Handler, MILLISECOND, Process};

@@ -3,13 +3,13 @@
 use std::rc::Rc;
 
 use rand::Rng;
-use shardfold_core::chain::SumKey;
 use shardfold_core::cluster::ClusterState;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{Holder, RoundId, TimelineId, Version};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::metadata::Position;
 use shardfold_core::protocol::report::{AggregatorReport, Resources, SumChanges};
+use shardfold_core::sum_name::SumKey;
 
 use crate::Simulation;
 use crate::aggregator::Aggregator;

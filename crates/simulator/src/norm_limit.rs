@@ -2,10 +2,10 @@
 
 use rand::Rng;
 use shardfold_core::cluster::Round;
+use shardfold_core::constant::Constant;
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::protocol::control::Request;
 use shardfold_core::statistics::Statistic;
-use shardfold_core::step::Constant;
 
 use crate::Simulation;
 use crate::checker::build_round_geometry;

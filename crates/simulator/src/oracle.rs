@@ -6,13 +6,16 @@ use std::ops::Range;
 
 use half::{bf16, f16};
 use rand::Rng;
-use shardfold_core::chain::{Offer, SumKind};
+use shardfold_core::chain::Offer;
+use shardfold_core::constant::Constant;
 use shardfold_core::digest::{DigestTree, InputDigests};
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::LaneType;
 use shardfold_core::statistics::PartialStatistics;
-use shardfold_core::step::{Algorithm, Constant, Optimizer, UpdateKind};
+use shardfold_core::step::{Algorithm, Optimizer};
+use shardfold_core::sum_name::SumKind;
+use shardfold_core::update_kind::UpdateKind;
 
 use crate::values::ValueGenerator;
 

@@ -2,12 +2,12 @@
 
 use rand::Rng;
 use shardfold_core::cluster::Round;
+use shardfold_core::constant::Constant;
 use shardfold_core::error::ErrorCode;
 use shardfold_core::geometry::RoundKind;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::Request;
 use shardfold_core::settings::SettingValue;
-use shardfold_core::step::Constant;
 
 use crate::Simulation;
 use crate::events::{Process, SECOND};

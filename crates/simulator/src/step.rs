@@ -1,9 +1,9 @@
 //! An aggregator's part in an optimizer's step or a rollback.
 
-use shardfold_core::chain::SumKey;
 use shardfold_core::digest::Digest;
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::step::{StepBuffers, StepOrder};
+use shardfold_core::sum_name::SumKey;
 
 use crate::Simulation;
 use crate::aggregator::Aggregator;

@@ -7,7 +7,9 @@ use shardfold_core::ids::RoundId;
 use shardfold_core::layout::LaneType;
 use shardfold_core::model::{FrozenTensors, Model};
 use shardfold_core::protocol::control::{Request, RoundOptions};
-use shardfold_core::step::{OptimizerKind, OptimizerOptions, UpdateKind};
+use shardfold_core::protocol::optimizer_options::OptimizerOptions;
+use shardfold_core::step::OptimizerKind;
+use shardfold_core::update_kind::UpdateKind;
 
 use crate::config::get_site_id;
 use crate::{Config, Simulation};

@@ -1,15 +1,16 @@
 //! Rounds of stale deltas and the operator's limit on magnitudes, if `Config::has_update_rules` is set.
 
 use rand::Rng;
-use shardfold_core::cluster::FeatureVersion;
 use shardfold_core::cluster::{Command, Round};
+use shardfold_core::constant::Constant;
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::geometry::RoundKind;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::layout::TensorSpec;
 use shardfold_core::protocol::control::{Request, RoundOptions};
 use shardfold_core::statistics::Statistic;
-use shardfold_core::step::{Constant, UpdateDtype, UpdateKind};
+use shardfold_core::update_kind::{UpdateDtype, UpdateKind};
 
 use crate::Simulation;
 use crate::events::{Process, SECOND};

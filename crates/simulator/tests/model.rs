@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use shardfold_core::chain::{Offer, SumKey, SumName, build_chain};
+use shardfold_core::chain::{Offer, build_chain};
 use shardfold_core::cluster::{Acceptance, ClusterState, Command, Outcome, Round};
 use shardfold_core::collect::Retention;
 use shardfold_core::digest::Digest;
@@ -24,6 +24,7 @@ use shardfold_core::protocol::assignment::{Assignment, AssignmentCursor, HeldSum
 use shardfold_core::protocol::control::{Request, Response, RoundChange, RoundOptions};
 use shardfold_core::protocol::report::{AggregatorReport, Resources, SumChanges};
 use shardfold_core::protocol::view::RoundState;
+use shardfold_core::sum_name::{SumKey, SumName};
 use shardfold_simulator::Config;
 use stateright::{Checker, Model, Property};
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
-use shardfold_core::chain::{Group, Member, RoundShape, SumKey, SumKind};
+use shardfold_core::chain::{Group, Member, RoundShape};
 use shardfold_core::digest::{SliceChecksum, hash_block};
 use shardfold_core::fold::{
     Action, BlockBuffer, BlockDigests, Carryover, ContentHasher, Limits, Load, Location, LogAddress, Payload,
@@ -21,6 +21,7 @@ use shardfold_core::layout::LaneType;
 use shardfold_core::protocol::assignment::RoundAssignment;
 use shardfold_core::protocol::data::UploadCommand;
 use shardfold_core::settings::SpoolPolicy;
+use shardfold_core::sum_name::{SumKey, SumKind};
 use shardfold_simulator::oracle::{Update, compute_result};
 use shardfold_simulator::{Buffer, Config};
 

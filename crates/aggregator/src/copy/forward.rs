@@ -8,11 +8,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardfold_core::chain::SumKey;
 use shardfold_core::error::Result;
 use shardfold_core::fold::BlockBuffer;
 use shardfold_core::protocol::assignment::Replica;
 use shardfold_core::protocol::data::DataRequest;
+use shardfold_core::sum_name::SumKey;
 use shardfold_transport::{ExpectedPeer, TlsContext};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};

@@ -5,12 +5,12 @@
 use std::io;
 use std::sync::Arc;
 
-use shardfold_core::chain::SumKey;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::archive::ArchiveReply;
 use shardfold_core::protocol::assignment::HeldSum;
+use shardfold_core::sum_name::SumKey;
 use shardfold_transport::object_store::STALL_TIMEOUT;
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::time::timeout;

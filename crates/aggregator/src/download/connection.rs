@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardfold_core::chain::{SumKey, SumName};
 use shardfold_core::download::tree::{BLOCK_BYTES, count_blocks, locate_blocks};
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::geometry::get_length;
@@ -19,6 +18,7 @@ use shardfold_core::protocol::download::{
     BlockHeader, Compression, FILLER_BLOCK_COUNT, MAX_REQUEST_COUNT, ReadCommand, ReadReply, ReadRequest,
     WAITING_INTERVAL_MS,
 };
+use shardfold_core::sum_name::{SumKey, SumName};
 use shardfold_transport::{FrameReader, FrameWriter, LinkMeter, read_tcp_settings};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;

@@ -11,12 +11,12 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use shardfold_core::chain::SumKey;
 use shardfold_core::download::object::Secret;
 use shardfold_core::download::tree::BLOCK_BYTES;
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::download::DownloadRequest;
+use shardfold_core::sum_name::SumKey;
 use shardfold_transport::{FrameReader, FrameWriter, RateLimiter, read_round_trip};
 use tokio::sync::Semaphore;
 

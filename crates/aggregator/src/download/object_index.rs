@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shardfold_codec::Format;
-use shardfold_core::chain::{SumKey, SumName};
 use shardfold_core::download::object::{ObjectName, Secret};
+use shardfold_core::sum_name::{SumKey, SumName};
 
 use super::object::{Object, ObjectBuilder, ObjectSpec, count_index_bytes};
 use crate::store::StoredSum;

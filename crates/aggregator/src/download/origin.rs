@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use shardfold_core::chain::SumKey;
 use shardfold_core::download::object::PartPath;
 use shardfold_core::download::order::Priority;
 use shardfold_core::download::tree::count_blocks;
+use shardfold_core::sum_name::SumKey;
 use shardfold_transport::read_round_trip;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;

@@ -12,9 +12,9 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::de::value::{Error as ValueError, StrDeserializer};
-use shardfold_core::chain::{SumKey, SumName};
 use shardfold_core::ids::{RoundId, RoundSet};
 use shardfold_core::protocol::assignment::HeldSum;
+use shardfold_core::sum_name::{SumKey, SumName};
 
 use super::index::{Location, StoredSum};
 use super::{is_read_failure, is_unreadable};

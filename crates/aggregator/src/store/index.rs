@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use shardfold_core::chain::{SumKey, SumName};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::assignment::HeldSum;
 use shardfold_core::protocol::report::{ColdInventory, SUM_FILE_OVERHEAD_BYTES, SumChanges};
+use shardfold_core::sum_name::{SumKey, SumName};
 
 use super::charge::DiskCharge;
 use super::cold::ColdStore;

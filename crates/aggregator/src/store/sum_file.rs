@@ -11,9 +11,9 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use shardfold_core::chain::SumKey;
 use shardfold_core::fold::ContentHasher;
 use shardfold_core::protocol::assignment::HeldSum;
+use shardfold_core::sum_name::SumKey;
 
 use super::index::{Location, StoredSum};
 use super::record::{decode_record, encode_record};

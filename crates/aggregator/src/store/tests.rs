@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use rand::{Rng, SeedableRng};
-use shardfold_core::chain::{SumKey, SumKind, SumName};
 use shardfold_core::digest::Digest;
 use shardfold_core::fold::ContentHasher;
 use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::protocol::assignment::HeldSum;
+use shardfold_core::sum_name::{SumKey, SumKind, SumName};
 use tempfile::TempDir;
 
 use super::*;

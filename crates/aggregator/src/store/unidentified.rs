@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use shardfold_core::chain::{SumKey, SumKind};
 use shardfold_core::ids::{RoundId, SliceIndex};
+use shardfold_core::sum_name::{SumKey, SumKind};
 
 use super::DataDirectory;
 use super::charge::DiskCharge;

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::io::{self, IoSliceMut};
 use std::sync::Arc;
 
-use shardfold_core::chain::SumKey;
 use shardfold_core::fold::{FoldJob, Location, Source, TaskId};
+use shardfold_core::sum_name::SumKey;
 
 use super::log_file::LogFile;
 use super::state::LiveRound;

@@ -12,13 +12,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use shardfold_codec::{Codec, decode_block};
-use shardfold_core::chain::SumKey;
 use shardfold_core::fold::RowAddress;
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
 use shardfold_core::protocol::assignment::Assignment;
 use shardfold_core::protocol::data::UploadCommand;
 use shardfold_core::protocol::download::compute_reference_checksum;
+use shardfold_core::sum_name::SumKey;
 use shardfold_transport::DiskWaitBudget;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 

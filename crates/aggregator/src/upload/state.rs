@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shardfold_config::AggregatorConfig;
-use shardfold_core::chain::SumKey;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::fold::{Carryover, Limits, RoundFold, TaskId};
 use shardfold_core::geometry::VectorSpec;
@@ -17,6 +16,7 @@ use shardfold_core::protocol::assignment::Assignment;
 use shardfold_core::protocol::data::UploadCommand;
 use shardfold_core::protocol::data::UploadCompression;
 use shardfold_core::slice_memory::RoundSize;
+use shardfold_core::sum_name::SumKey;
 use shardfold_transport::{CpuGovernor, RateLimiter};
 use tokio::sync::{Semaphore, mpsc};
 

@@ -16,9 +16,8 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use shardfold_core::chain::SumKey;
-use shardfold_core::cluster::FeatureVersion;
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::ids::{NodeName, RoundId, SliceIndex, Version};
 use shardfold_core::layout::Layout;
 use shardfold_core::protocol::archive::{ArchiveChange, ArchiveDestination, ArchivePart, ArchiveReply, SliceExcerpt};
@@ -27,6 +26,7 @@ use shardfold_core::protocol::control::{READER_PIN_MS, Request, Response, RoundS
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::{Download, Endpoint, SliceLocation};
 use shardfold_core::settings::NodeSpec;
+use shardfold_core::sum_name::SumKey;
 use shardfold_transport::object_store::{StatusCode, has_status};
 use tokio::time::{sleep, timeout};
 

@@ -1,9 +1,9 @@
 //! The safetensors file of a round's optimizer state: one F32 tensor `VARIABLE/NAME` for each variable and tensor.
 
 use serde::{Deserialize, Serialize};
-use shardfold_core::chain::SumKind;
 use shardfold_core::digest::Digest;
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
+use shardfold_core::sum_name::SumKind;
 
 use crate::fetch::RoundResult;
 

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shardfold_codec::Format;
-use shardfold_core::chain::SumName;
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::pooled_buffer::PooledBuffer;
 use shardfold_core::protocol::download::Compression;
+use shardfold_core::sum_name::SumName;
 use shardfold_transport::CpuGovernor;
 
 use crate::parallel::run_blocking;

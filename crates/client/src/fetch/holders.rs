@@ -4,10 +4,10 @@ use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use shardfold_core::chain::SumName;
 use shardfold_core::download::object::ResultSecrets;
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::view::{Download, Endpoint};
+use shardfold_core::sum_name::SumName;
 use shardfold_transport::apply_jitter;
 use tokio::time::Instant;
 

@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardfold_core::chain::SumKey;
 use shardfold_core::download::order::{Priority, Ticket};
 use shardfold_core::download::tree::{BlockHash, locate_blocks};
 use shardfold_core::error::{Error, ErrorCode, Result};
@@ -17,6 +16,7 @@ use shardfold_core::protocol::control::{READER_PIN_MS, ReaderId, Request, Respon
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::download::{DownloadReport, ReadRequest};
 use shardfold_core::protocol::view::{Download, Endpoint};
+use shardfold_core::sum_name::SumKey;
 use shardfold_transport::RateLimiter;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};

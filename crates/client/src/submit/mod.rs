@@ -24,7 +24,7 @@ use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::report::SiteReport;
 use shardfold_core::protocol::view::{RoundState, RoundView, SiteOutcome, SiteView};
-use shardfold_core::step::{UpdateDtype, UpdateKind};
+use shardfold_core::update_kind::{UpdateDtype, UpdateKind};
 use tokio::sync::OnceCell;
 
 pub use self::prepare::PreparedUpdate;

@@ -6,7 +6,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::RoundId;
 use shardfold_core::layout::LaneType;
 use shardfold_core::protocol::view::RoundView;
-use shardfold_core::step::UpdateKind;
+use shardfold_core::update_kind::UpdateKind;
 
 use super::base_comparison::BaseComparison;
 use super::{PreparedUpdate, SubmitOptions};

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::io::{self, Read};
 use std::time::Duration;
 
-use shardfold_core::chain::{SumKey, SumName};
 use shardfold_core::digest::Digest;
 use shardfold_core::download::tree::BLOCK_BYTES;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::Geometry;
 use shardfold_core::protocol::download::{DownloadRequest, ReadCommand, ReadReply, ReadRequest};
 use shardfold_core::protocol::view::{Download, Endpoint, SliceLocation};
+use shardfold_core::sum_name::{SumKey, SumName};
 use tokio::runtime::Handle;
 
 use crate::client::Client;

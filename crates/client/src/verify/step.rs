@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use shardfold_core::chain::{SumKey, SumKind};
 use shardfold_core::digest::Digest;
 use shardfold_core::error::Result;
 use shardfold_core::geometry::Run;
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::LaneType;
-use shardfold_core::step::{Algorithm, GradientBase, Optimizer, Step, UpdateKind};
+use shardfold_core::step::{Algorithm, GradientBase, Optimizer, Step};
+use shardfold_core::sum_name::{SumKey, SumKind};
+use shardfold_core::update_kind::UpdateKind;
 
 use super::base::{BaseRound, SumStream};
 use super::{decode_values, encode_values};

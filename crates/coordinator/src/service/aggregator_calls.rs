@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
-use shardfold_core::cluster::FeatureVersion;
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::ids::TimelineId;
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::metadata::{ClusterTime, MetadataPart};

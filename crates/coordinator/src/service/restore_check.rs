@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shardfold_core::cluster::{ClusterState, Command, FeatureVersion, PositionReports, TimelineCommand};
+use shardfold_core::cluster::{ClusterState, Command, PositionReports, TimelineCommand};
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{NodeName, RoundId, TimelineId};
 use shardfold_core::leader::Attempt;

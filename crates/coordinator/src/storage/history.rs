@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use shardfold_core::cluster::{Acceptance, HistoryStore, MemoryHistory, Round};
 use shardfold_core::ids::{RoundId, RoundSet as VersionSet, Version};
-use shardfold_core::leader::build_round_summary;
 use shardfold_core::protocol::metadata::PAGE_VERSION_COUNT;
 use shardfold_core::protocol::records::ActionRecord;
 use shardfold_core::protocol::view::RoundSummary;
@@ -116,7 +115,7 @@ fn build_key_error((version, round): (u64, u64)) -> redb::Error {
 impl HistoryRow {
     fn from_round(version: Version, round: &Round) -> Self {
         let body = Round { acceptance: None, ..round.clone() };
-        let parts = vec![encode_part(&body), encode_part(&build_round_summary(round)), encode_part(&round.acceptance)];
+        let parts = vec![encode_part(&body), encode_part(&round.build_summary()), encode_part(&round.acceptance)];
         Self { key: (version, round.shape.round), parts }
     }
 

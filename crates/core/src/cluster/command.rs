@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Resumption;
 use super::TimelineCommand;
-use crate::chain::{Offer, SumName};
+use crate::chain::Offer;
+use crate::constant::Constant;
 use crate::digest::Digest;
 use crate::error::Error;
 use crate::identity::Identity;
@@ -15,7 +16,8 @@ use crate::protocol::archive::{ArchiveChange, ArchiveDestination};
 use crate::protocol::control::{NewSite, RoundChange, RoundOptions, Schedule};
 use crate::settings::{Genesis, NodeSpec, SettingValue};
 use crate::statistics::Statistic;
-use crate::step::{Constant, GradientBase, ImportedSum};
+use crate::step::{GradientBase, ImportedSum};
+use crate::sum_name::SumName;
 
 /// Applying a command a second time changes nothing. Variants and fields are stored by name, so none may be renamed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

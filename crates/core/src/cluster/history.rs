@@ -10,7 +10,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use super::{Acceptance, Round};
 use crate::ids::{RoundId, Version};
-use crate::leader::build_round_summary;
 use crate::protocol::records::ActionRecord;
 use crate::protocol::view::RoundSummary;
 
@@ -46,7 +45,7 @@ pub trait HistoryStore: Send + Sync {
     }
 
     fn load_summary(&self, id: RoundId) -> Option<RoundSummary> {
-        Some(build_round_summary(&*self.load_round(id)?))
+        Some(self.load_round(id)?.build_summary())
     }
 }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::groups::{MAX_PASS_SIZE, build_groups};
-use super::quorum::RoundQuorum;
 use super::{Acceptance, ClusterState, FeatureVersion, OfferLimits, Round, check_argument};
 use crate::arithmetic::MAX_WEIGHT;
 use crate::chain::{Offer, RoundShape};
@@ -13,6 +12,7 @@ use crate::geometry::RoundKind;
 use crate::ids::{RoundId, SiteId, Version};
 use crate::protocol::control::{RoundChange, RoundOptions, Schedule};
 use crate::protocol::data::PUBLISHER_SITE;
+use crate::protocol::opening::RoundQuorum;
 use crate::protocol::view::RoundState;
 use crate::settings::NodeSpec;
 use crate::statistics::UpdateStatistics;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::tests::{Fixture, build_options, get_name};
 use super::{Command, FeatureVersion, History, MAX_HISTORY_ROUND_COUNT, MemoryHistory, Outcome, TimelineCommand};
+use crate::constant::Constant;
 use crate::digest::Digest;
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, TimelineId, Version};
@@ -13,7 +14,6 @@ use crate::protocol::archive::{ArchiveChange, ArchiveDestination};
 use crate::protocol::control::{Invitation, NewSite, RoundChange, Schedule};
 use crate::protocol::metadata::{MetadataHead, PositionReport};
 use crate::settings::{ClusterSettings, SettingValue};
-use crate::step::Constant;
 
 pub(crate) fn copy_fixture(fixture: &Fixture) -> Fixture {
     let mut state = fixture.state.clone();

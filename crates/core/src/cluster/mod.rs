@@ -9,7 +9,7 @@ mod access;
 mod actions;
 mod archives;
 mod command;
-mod feature_version;
+mod feature_gates;
 mod groups;
 mod history;
 mod imports;
@@ -30,7 +30,7 @@ mod request_results;
 mod retention;
 mod round;
 mod setting_changes;
-pub(crate) mod settings;
+mod settings;
 mod sites;
 mod skipped_log;
 mod state_import;
@@ -49,13 +49,12 @@ pub use self::groups::build_groups;
 use access::Access;
 use actions::ActionIndex;
 pub use command::{Acceptance, Command, Outcome, SliceCopies, SliceMove};
-pub use feature_version::FeatureVersion;
 pub use history::{History, HistoryStore, MemoryHistory};
 pub use lineage::Lineage;
 use models::Models;
 pub use nodes::{Node, Registration, Shard};
 pub use position_reports::PositionReports;
-pub use recovery::{Configuration, Recovery, RoundOpening, collect_spared_rounds};
+pub use recovery::{Configuration, Recovery, collect_spared_rounds};
 #[cfg(test)]
 pub(crate) use request_results::MAX_RESULT_COUNT;
 use request_results::RequestResults;
@@ -67,22 +66,18 @@ pub use sites::Site;
 pub use timeline::TimelineCommand;
 use timeline::Timelines;
 pub use timers::Resumption;
-pub use update_rules::{MAX_STALENESS, OfferLimits, UpdateRules};
+pub use update_rules::{MAX_STALENESS, OfferLimits};
 
-use crate::chain::SumName;
-use crate::error::{Error, ErrorCode, Result};
+use crate::error::{Error, ErrorCode, Result, check_argument};
 use crate::failure_domain::are_independent;
+use crate::feature_version::FeatureVersion;
 use crate::identity::Revocations;
 use crate::ids::{NodeName, RoundId, RoundSet, SiteId, UnixMillis, Version};
 use crate::model::{Model, ModelName};
 use crate::protocol::access::{CertificateRecord, TrustedCas};
 use crate::protocol::control::Schedule;
 use crate::settings::{ClusterSettings, Genesis, NodeSpec};
-
-/// Returns an `InvalidArgument` error with `message` unless `condition` holds.
-fn check_argument(condition: bool, message: impl FnOnce() -> String) -> Result<()> {
-    if condition { Ok(()) } else { Err(Error::new(ErrorCode::InvalidArgument, message())) }
-}
+use crate::sum_name::SumName;
 
 /// Cloning shares the rounds, so a snapshot can be serialized outside a lock.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,14 +7,14 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
 use super::Round;
 use crate::chain::Offer;
+use crate::constant::Constant;
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{SiteId, Version};
+use crate::protocol::opening::SortedNorms;
 use crate::statistics::OUTLIER_RATIO;
-use crate::step::{Constant, UpdateKind};
+use crate::update_kind::UpdateKind;
 
 /// The median of this many offers stands for that of the round, unless over one in `MIN_OFFERS_PER_OUTLIER` is an outlier.
 /// A default checkpoint has more sites, so it does not wait for an offer of a later one.
@@ -27,10 +27,6 @@ const DELTA_REMEDY: &str =
 fn get_norm(offer: &Offer) -> Option<f32> {
     Some(offer.statistics?.norm.0)
 }
-
-/// The members of a live round by ascending norm, so that a log entry reads only the median and the two ends.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct SortedNorms(Vec<(Constant, SiteId)>);
 
 impl SortedNorms {
     pub fn is_empty(&self) -> bool {

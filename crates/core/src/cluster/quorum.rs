@@ -3,31 +3,13 @@
 //! The offer that completes the quorum sets `cutoff_at_ms`, so the grace needs no timer or log entry of its own, and
 //! every rule for a cutoff applies to it.
 
-use serde::{Deserialize, Serialize};
-
 use super::timers::compute_reconnection_ms;
 use super::{Round, check_argument};
 use crate::error::Result;
 use crate::ids::UnixMillis;
 use crate::protocol::control::Quorum;
+use crate::protocol::opening::{Grace, RoundQuorum};
 use crate::protocol::view::{QuorumView, RoundState};
-
-/// Its times count from the opening, so a clock step does not change them.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RoundQuorum {
-    options: Quorum,
-    ordinary_cutoff_ms: u64,
-    grace: Option<Grace>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Grace {
-    started_after_ms: u64,
-    /// The part of `Round::outage_ms` that has already delayed the quorum, and does not delay the closing again.
-    earlier_outage_ms: u64,
-    /// When the sites that waited during those outages have found the leader.
-    reconnected_after_ms: u64,
-}
 
 impl RoundQuorum {
     pub(super) fn new(options: Quorum, ordinary_cutoff_ms: u64) -> Self {

@@ -11,17 +11,16 @@ use serde::{Deserialize, Serialize};
 use super::archives::Archive;
 use super::lost_revocations::LostRevocations;
 use super::models::Models;
-use super::quorum::RoundQuorum;
 use super::setting_changes::{LostSettings, Setting};
 use super::timeline::{TimelineEnd, Timelines};
-use super::{Access, ClusterState, FeatureVersion, Node, Round, Site, UpdateRules};
+use super::{Access, ClusterState, FeatureVersion, Node, Round, Site};
 use crate::geometry::RoundKind;
 use crate::identity::Revocations;
 use crate::ids::{NodeName, RoundId, RoundSet, SiteId, TimelineId, UnixMillis, Version};
 use crate::protocol::control::{RoundChange, Schedule};
 use crate::protocol::metadata::{MetadataHead, Position, RoundSets};
+use crate::protocol::opening::{RoundOpening, UpdateRules};
 use crate::settings::{ClusterSettings, NodeRole};
-use crate::step::Step;
 
 const ABORT_REASON: &str = "it had not committed when the coordinators lost their state";
 
@@ -60,23 +59,6 @@ impl Configuration {
     pub fn get_revocations(&self) -> &Revocations {
         &self.revocations
     }
-}
-
-/// The options of a live round. Its sites are left out, because every head has this.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RoundOpening {
-    kind: RoundKind,
-    base: Option<RoundId>,
-    step: Option<Arc<Step>>,
-    update_rules: UpdateRules,
-    min_sites: u32,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    quorum: Option<RoundQuorum>,
-    opened_at_ms: UnixMillis,
-    cutoff_at_ms: UnixMillis,
-    deadline_at_ms: UnixMillis,
-    max_overtime_ms: Option<u64>,
-    clock_shift_ms: i64,
 }
 
 impl RoundOpening {

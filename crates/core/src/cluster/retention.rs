@@ -11,7 +11,6 @@ use super::{Acceptance, ClusterState, FeatureVersion, Round};
 use crate::error::{Error, ErrorCode, Result};
 use crate::identity::Identity;
 use crate::ids::{RoundId, RoundSet, SiteId};
-use crate::leader::build_round_summary;
 use crate::protocol::control::RoundChange;
 use crate::protocol::metadata::RoundSets;
 use crate::protocol::view::{RoundState, RoundSummary};
@@ -97,7 +96,7 @@ impl ClusterState {
 
     pub(crate) fn load_summary(&self, id: RoundId) -> Option<RoundSummary> {
         if let Some(round) = self.rounds.get(&id) {
-            return Some(build_round_summary(round));
+            return Some(round.build_summary());
         }
         let mut summary = self.check_record(id, self.history.load_summary(id))?;
         // The summaries that release 0.2.0 stored lack this flag.

@@ -6,17 +6,18 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::quorum::RoundQuorum;
-use super::{Acceptance, OfferLimits, UpdateRules};
-use crate::chain::{Member, Members, Offer, RoundShape, SumKind, build_chain};
+use super::{Acceptance, OfferLimits};
+use crate::chain::{Member, Members, Offer, RoundShape, build_chain};
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
 use crate::model::{Model, ModelName};
-use crate::protocol::view::{QuorumView, RoundState, SiteOutcome};
+use crate::protocol::opening::{RoundQuorum, UpdateRules};
+use crate::protocol::view::{QuorumView, RoundState, RoundSummary, SiteOutcome};
 use crate::step::Step;
+use crate::sum_name::SumKind;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Round {
@@ -89,6 +90,22 @@ pub struct Round {
 }
 
 impl Round {
+    pub fn build_summary(&self) -> RoundSummary {
+        RoundSummary {
+            round: self.shape.round,
+            state: self.state,
+            kind: self.shape.kind.erase_dtype(),
+            is_rollback: self.is_rollback(),
+            opened_at_ms: self.opened_at_ms,
+            ended_at_ms: self.ended_at_ms,
+            offered_count: self.members.len() as u32,
+            accepted_count: self.accepted_count,
+            refused_count: self.refusals.len() as u32,
+            is_pinned: self.is_pinned,
+            is_deleted: self.is_deleted,
+        }
+    }
+
     pub fn is_live(&self) -> bool {
         matches!(self.state, RoundState::Open | RoundState::Closed)
     }

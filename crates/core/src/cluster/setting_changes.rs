@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::settings::{ClusterSettings, SettingName, SettingValue};
 use super::timeline::Timelines;
 use super::{ClusterState, Command, Configuration, FeatureVersion};
 use crate::ids::{SiteId, UnixMillis, Version};
@@ -13,6 +12,7 @@ use crate::protocol::access::AccessChange;
 use crate::protocol::archive::ArchiveDestination;
 use crate::protocol::metadata::{MetadataHead, Position};
 use crate::protocol::records::ActionRecord;
+use crate::settings::{ClusterSettings, SettingName, SettingValue};
 use crate::statistics::Statistic;
 
 #[derive(Clone, Copy)]

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use super::{ClusterState, FeatureVersion, Round, check_argument};
-use crate::chain::SumKind::{FirstMoment, MasterWeights, SecondMoment, Velocity};
 use crate::error::Result;
 use crate::ids::RoundId;
 use crate::step::ImportedSum;
+use crate::sum_name::SumKind::{FirstMoment, MasterWeights, SecondMoment, Velocity};
 
 impl ClusterState {
     /// Returns a rollback to `base` whose step also has `imported_state` among its outputs.

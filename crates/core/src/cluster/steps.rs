@@ -4,12 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::{Acceptance, ClusterState, FeatureVersion, Round, check_argument};
-use crate::chain::{SumKind, SumName};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::RoundId;
+use crate::layout::{DEFAULT_UNSTEPPED_GLOBS, VARIANCE_GLOBS};
 use crate::layout::{LaneType, Layout};
 use crate::protocol::view::RoundState;
-use crate::step::{DEFAULT_UNSTEPPED_GLOBS, Optimizer, RunningStatistics, Step, UpdateKind, VARIANCE_GLOBS};
+use crate::step::{Optimizer, RunningStatistics, Step};
+use crate::sum_name::{SumKind, SumName};
+use crate::update_kind::UpdateKind;
 
 fn find_unstepped_lanes(layout: &Layout, globs: &[String]) -> Result<Vec<Range<u64>>> {
     let parse_glob = |text: &String| {

@@ -316,7 +316,7 @@ fn let_site_correct_its_base_and_weight_but_not_a_decline() {
 
 #[test]
 fn admit_only_offers_in_the_dtype_of_the_round() {
-    use crate::step::{UpdateDtype, UpdateKind};
+    use crate::update_kind::{UpdateDtype, UpdateKind};
     let mut fixture = Fixture::new(3, 2, 2);
     let options =
         RoundOptions { updates: Some(UpdateKind::Deltas), update_dtype: UpdateDtype::Mxfp8, ..build_options(None) };

@@ -11,12 +11,13 @@ use serde::{Deserialize, Serialize};
 
 use super::setting_changes::SettingChanges;
 use super::skipped_log::SkippedLog;
-use super::{Acceptance, ClusterState, Command, FeatureVersion, Recovery, Round, RoundOpening};
+use super::{Acceptance, ClusterState, Command, FeatureVersion, Recovery, Round};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{Incarnation, NodeName, RoundId, RoundSet, TimelineId, UnixMillis, Version};
 use crate::model::Model;
 use crate::protocol::archive::ArchiveChange;
 use crate::protocol::metadata::{MetadataHead, Position, PositionReport};
+use crate::protocol::opening::RoundOpening;
 use crate::protocol::records::ActionRecord;
 use crate::settings::NodeSpec;
 

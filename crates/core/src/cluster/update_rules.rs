@@ -1,51 +1,21 @@
 //! Which updates a round admits: their kind, the bases that they were trained from, and their statistics.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
-use super::norm_ratio::SortedNorms;
 use super::{ClusterState, FeatureVersion, Round};
 use crate::chain::Offer;
+use crate::constant::Constant;
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId};
 use crate::protocol::control::RoundOptions;
+use crate::protocol::opening::{RoundLimits, UpdateRules};
 use crate::statistics::Statistic;
-use crate::step::{Constant, Optimizer, UpdateDtype, UpdateKind};
+use crate::step::Optimizer;
+use crate::update_kind::{UpdateDtype, UpdateKind};
 
 pub const MAX_STALENESS: u32 = 64;
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct UpdateRules {
-    /// A round that release 0.2.0 stored has its kind only in its optimizer.
-    pub(super) kind: UpdateKind,
-    /// What sites round their deltas to.
-    #[serde(default, skip_serializing_if = "UpdateDtype::is_f32")]
-    pub dtype: UpdateDtype,
-    /// An offer must declare its kind.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_kind_required: bool,
-    pub max_staleness: u32,
-    /// The nearest `max_staleness` ancestors of the round's base, newest first.
-    pub stale_bases: Vec<RoundId>,
-    /// The base of each member that declared one of `stale_bases` or, from feature version 5 on, any in a round without a base.
-    pub(super) stale_members: BTreeMap<SiteId, RoundId>,
-    /// `None` in a publish, in a round that has ended, and in one that opened below feature version 7.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) limits: Option<RoundLimits>,
-    /// Empty unless `limits` has a `max_norm_ratio`.
-    #[serde(default, skip_serializing_if = "SortedNorms::is_empty")]
-    pub(super) sorted_norms: SortedNorms,
-    /// The median norm in the commit that this round continues, if that took the same kind of update.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) previous_norm: Option<Constant>,
-    /// The round has weights, and it or an ancestor has a base or is a publish. Others may average any vectors.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(super) has_model_weights: bool,
-}
 
 impl UpdateRules {
     /// Returns about the norm of the weights that the sites train from, if offers are compared with it.
@@ -53,15 +23,6 @@ impl UpdateRules {
         self.limits?.max_norm_ratio?;
         Some(self.previous_norm.filter(|_| self.has_model_weights)?.0)
     }
-}
-
-/// The settings that a round keeps from its opening. A later check of the values would have to compute sums again, in
-/// disk space that the round has not reserved.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RoundLimits {
-    pub max_norm: Option<Constant>,
-    pub max_norm_ratio: Option<Constant>,
-    pub is_content_proof_required: bool,
 }
 
 /// The limits on one site's offer at the time that it is logged.

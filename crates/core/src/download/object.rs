@@ -8,9 +8,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use shardfold_codec::Format;
 
-use crate::chain::SumName;
 use crate::gateway::build_label;
 use crate::ids::{RoundId, SliceIndex};
+use crate::sum_name::SumName;
 
 /// Caches store an object in aligned parts of this many blocks.
 pub const PART_BLOCK_COUNT: u32 = 64;

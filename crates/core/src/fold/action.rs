@@ -2,9 +2,9 @@
 
 use super::job::FoldJob;
 use super::memory::Reservation;
-use crate::chain::SumKey;
 use crate::ids::{SiteId, SliceIndex};
 use crate::protocol::data::UploadCommand;
+use crate::sum_name::SumKey;
 
 /// One attempt to compute a sum. Events of an earlier attempt are ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -1,7 +1,7 @@
 //! The content digest of a sum.
 
-use crate::chain::SumKind;
 use crate::digest::{Digest, SliceChecksum};
+use crate::sum_name::SumKind;
 
 /// Hashes a sum's bytes in order.
 pub enum ContentHasher {

@@ -49,11 +49,11 @@ use self::passes::Chain;
 use self::rows::RowMap;
 use self::sites::Sites;
 use self::slice::SliceFold;
-use crate::chain::SumKey;
 use crate::digest::Digest;
 use crate::geometry::Geometry;
 use crate::ids::SliceIndex;
 use crate::settings::SpoolPolicy;
+use crate::sum_name::SumKey;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A disk write or a grant of credit waits for at most this many batches of blocks.

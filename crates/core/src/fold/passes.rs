@@ -5,10 +5,11 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use super::Limits;
-use crate::chain::{Group, Member, Members, Offer, Pass, RoundShape, SumName, build_chain};
+use crate::chain::{Group, Member, Members, Offer, Pass, RoundShape, build_chain};
 use crate::ids::SiteId;
 use crate::protocol::assignment::RoundAssignment;
 use crate::statistics::Statistic;
+use crate::sum_name::SumName;
 
 /// About this many sites form a segment. A dropout makes the others resend, and a summary takes 1.25 inputs' space.
 pub(super) const SEGMENT_SITE_COUNT: usize = 16;

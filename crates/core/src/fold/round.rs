@@ -17,7 +17,7 @@ use super::sites::SiteState;
 use super::snapshot::{Snapshot, take_snapshot};
 use super::sums::{Sums, reject_input};
 use super::{Action, Context, FoldOutcome, Limits, Load, LogAddress, RowAddress, TaskId};
-use crate::chain::{Members, RoundShape, SumKey, SumName};
+use crate::chain::{Members, RoundShape};
 use crate::digest::{ContentHashes, Digest, SliceChecksum, SliceProof};
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::{Geometry, get_length};
@@ -26,6 +26,7 @@ use crate::protocol::assignment::RoundAssignment;
 use crate::protocol::report::RoundProgress;
 use crate::rebase::SUMMARY_LANE_BYTES;
 use crate::settings::SpoolPolicy;
+use crate::sum_name::{SumKey, SumName};
 
 /// After this many ticks without memory or progress, the later passes give their memory to the first one.
 const DEADLOCK_TICK_COUNT: u32 = 20;

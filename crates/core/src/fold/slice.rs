@@ -18,9 +18,10 @@ use super::memory::Reservation;
 use super::passes::{Chain, SegmentId};
 use super::rows::Row;
 use super::sum_row::{Step, SumRow};
-use crate::chain::{Pass, SumKey, SumKind, SumName};
+use crate::chain::Pass;
 use crate::digest::SliceChecksum;
 use crate::ids::{SiteId, SliceIndex};
+use crate::sum_name::{SumKey, SumKind, SumName};
 
 pub(super) struct SliceFold<B> {
     pub rows: Range<Row>,

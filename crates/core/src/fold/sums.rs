@@ -11,10 +11,11 @@ use super::memory::Reservation;
 use super::slice::{Contribution, SliceFold, Task};
 use super::sum_row::{MaskedLanes, Step};
 use super::{Context, MAX_BATCH_COUNT, Slices};
-use crate::chain::{Pass, SumKey};
+use crate::chain::Pass;
 use crate::digest::Digest;
 use crate::geometry::get_length;
 use crate::ids::{SiteId, SliceIndex};
+use crate::sum_name::SumKey;
 
 /// It keeps a failing disk from causing a stream of resends.
 const DISK_ERROR_BACKOFF: Duration = Duration::from_millis(500);

@@ -2,10 +2,10 @@
 
 use super::Leader;
 use super::aggregators::Aggregator;
-use crate::chain::SumName;
 use crate::cluster::{ClusterState, Round};
 use crate::ids::Version;
 use crate::protocol::assignment::{Assignment, AssignmentCursor, KeptResults, RoundAssignment};
+use crate::sum_name::SumName;
 
 /// Eviction starts at two batches of hot rounds. Only a state of version 0.1.0 has many more, until its first eviction.
 const MAX_HOT_BATCH_COUNT: usize = 3;

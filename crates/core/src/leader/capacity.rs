@@ -8,7 +8,6 @@ use super::aggregators::{Aggregator, Liveness};
 use super::placement::{Shares, SizedPlanner};
 use super::round_options::omit_stale_bases;
 use super::step::load_step_inputs;
-use crate::chain::{SumKey, SumKind, SumName};
 use crate::cluster::{Acceptance, ClusterState, Round};
 use crate::error::{Error, ErrorCode, Result};
 use crate::failure_domain::get_failure_domain;
@@ -16,6 +15,7 @@ use crate::ids::SliceIndex;
 use crate::protocol::control::RoundOptions;
 use crate::protocol::report::{FileSystem, SUM_FILE_OVERHEAD_BYTES};
 use crate::slice_memory::{RoundSize, check_round_size, check_slice_limits, compute_slice_limit, compute_sum_limit};
+use crate::sum_name::{SumKey, SumKind, SumName};
 
 /// The disk space that one slice takes in one round.
 #[derive(Clone)]

@@ -9,12 +9,13 @@ use super::aggregators::{
 };
 use super::capacity::SliceCosts;
 use super::live::LiveState;
-use crate::chain::{Pass, SumKey, SumName};
+use crate::chain::Pass;
 use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
 use crate::ids::{RoundId, RoundSet, SliceIndex};
 use crate::protocol::assignment::{CopyOrder, HeldSum};
 use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
+use crate::sum_name::{SumKey, SumName};
 
 /// How many repairs one aggregator is ordered to receive, between rounds and during one.
 const IDLE_REPAIR_LIMIT: usize = 8;

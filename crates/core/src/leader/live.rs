@@ -8,12 +8,13 @@ use super::clock::Clock;
 use super::copies::iterate_digests;
 use super::leases::SiteMonitor;
 use super::step::load_step_inputs;
-use crate::chain::{Pass, SumKey, SumName, build_chain};
+use crate::chain::{Pass, build_chain};
 use crate::cluster::{Acceptance, ClusterState, Round, SliceCopies};
 use crate::failure_domain::find_independent_pair;
 use crate::geometry::Geometry;
 use crate::ids::{RoundId, SiteId, SliceIndex, UnixMillis, Version};
 use crate::protocol::view::RoundState;
+use crate::sum_name::{SumKey, SumName};
 
 /// A time without an offer that ends a burst of offers, so that passes run past absent sites. It doubles whenever an
 /// offer invalidates those passes, which bounds the resends.

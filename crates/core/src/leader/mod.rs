@@ -55,7 +55,6 @@ pub use records::HistoryPage;
 pub use requests::is_linearizable;
 use retention::ReaderPins;
 pub use status::build_leaderless_status;
-pub use views::build_round_summary;
 
 use crate::cluster::{ClusterState, Command, MAX_HISTORY_ROUND_COUNT, Round};
 use crate::identity::Identity;

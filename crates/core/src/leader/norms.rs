@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::aggregators::Aggregators;
-use crate::cluster::{ClusterState, FeatureVersion, Round};
+use crate::cluster::{ClusterState, Round};
 use crate::error::{Error, ErrorCode};
+use crate::feature_version::FeatureVersion;
 use crate::geometry::RoundKind;
 use crate::ids::SiteId;
 

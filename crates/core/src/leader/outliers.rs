@@ -2,10 +2,11 @@
 
 use super::explain::format_list;
 use crate::cluster::{ClusterState, Round};
+use crate::constant::Constant;
 use crate::ids::SiteId;
 use crate::protocol::view::{RoundOutliers, RoundState};
 use crate::statistics::{OUTLIER_RATIO, Outlier, Statistic};
-use crate::step::{Constant, UpdateKind};
+use crate::update_kind::UpdateKind;
 
 /// Returns one entry for each such member that is not dropped, in ID order.
 pub(super) fn find_outliers(round: &Round) -> Vec<Outlier> {

@@ -1,11 +1,11 @@
 //! Whether a sum has enough copies, and which aggregator gets the next one.
 
 use super::aggregators::{AggregatorIndex, Aggregators};
-use crate::chain::SumKey;
 use crate::digest::Digest;
 use crate::failure_domain::{are_independent, has_independent_pair};
 use crate::ids::SliceIndex;
 use crate::settings::NodeSpec;
+use crate::sum_name::SumKey;
 
 /// An aggregator's replicas spread over this many others.
 const REPLICA_FANOUT: usize = 8;

@@ -4,7 +4,8 @@ use crate::cluster::{ClusterState, MAX_STALENESS, Round};
 use crate::error::{Error, ErrorCode, Result};
 use crate::layout::TensorSpec;
 use crate::protocol::control::{RoundOptions, Schedule};
-use crate::step::{Optimizer, UpdateKind};
+use crate::step::Optimizer;
+use crate::update_kind::UpdateKind;
 
 /// Checks the options of `round open` or `schedule set`. `has_base` covers a schedule's base `latest`.
 pub(super) fn check_new_options(state: &ClusterState, options: &RoundOptions, has_base: bool) -> Result<()> {

@@ -12,14 +12,13 @@ use super::outliers::find_recent_outliers;
 use super::progress::estimate_remaining_ms;
 use super::retention::can_expiry_resolve;
 use super::round_options::build_checked_round;
-use super::views::build_round_summary;
 use super::warnings::STOPPED_ABORT_COUNT;
-use crate::chain::SumKey;
 use crate::cluster::{ClusterState, Node, Round};
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
 use crate::protocol::report::PassProgress;
 use crate::protocol::view::{ClusterStatus, Health, LiveRound, NodeState, NodeStatus, RoundState, SliceStatus};
+use crate::sum_name::SumKey;
 
 /// Returns what the replicated state alone tells, which is all that a coordinator without a leader knows.
 pub fn build_leaderless_status(state: &ClusterState) -> ClusterStatus {
@@ -55,7 +54,7 @@ fn list_logged_nodes(state: &ClusterState) -> Vec<NodeStatus> {
 
 fn describe_logged_round(round: &Round) -> LiveRound {
     LiveRound {
-        summary: build_round_summary(round),
+        summary: round.build_summary(),
         cutoff_at_ms: round.cutoff_at_ms,
         quorum: round.build_quorum_view(),
         deadline_at_ms: round.deadline_at_ms,

@@ -1,10 +1,10 @@
 //! The leader's part in a step: its inputs, each owner's order, and the abort after a value that is not finite.
 
 use super::live::LiveState;
-use crate::chain::{SumKey, SumName};
 use crate::cluster::{Acceptance, ClusterState, Command, Round};
 use crate::ids::SliceIndex;
 use crate::step::StepOrder;
+use crate::sum_name::{SumKey, SumName};
 
 /// Returns the base round's manifest, without the state that the step does not read.
 pub(super) fn load_step_inputs(state: &ClusterState, round: &Round) -> Option<Acceptance> {

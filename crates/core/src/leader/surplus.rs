@@ -13,12 +13,12 @@ use super::aggregators::{Aggregator, AggregatorIndex, Aggregators};
 use super::copies::iterate_digests;
 use super::retention::needs_disk_space;
 use super::{Leader, ProposalId};
-use crate::chain::SumKey;
 use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
 use crate::failure_domain::has_independent_pair;
 use crate::ids::NodeName;
 use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
+use crate::sum_name::SumKey;
 
 const CHECK_INTERVAL_MS: u64 = 1000;
 

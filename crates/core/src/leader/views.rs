@@ -8,7 +8,6 @@ use super::Leader;
 use super::aggregators::AggregatorIndex;
 use super::copies::iterate_digests;
 use super::outliers::find_outliers;
-use crate::chain::SumKey;
 use crate::cluster::{Acceptance, ClusterState, Round};
 use crate::download::object::{ResultSecrets, Secret};
 use crate::error::{Error, ErrorCode, Result};
@@ -21,6 +20,7 @@ use crate::protocol::view::{
     Download, Endpoint, OfferView, Refusal, RoundState, RoundSummary, RoundView, SiteInfo, SiteOutcome, SiteView,
     SliceLocation,
 };
+use crate::sum_name::SumKey;
 
 /// Returns the site IDs that `reader` may see in `round`.
 fn get_visible_sites(round: &Round, reader: &Identity) -> Option<RangeInclusive<SiteId>> {
@@ -82,22 +82,6 @@ fn build_offer_view(round: &Round, site: SiteId) -> Option<OfferView> {
     let offer = round.members.get(&site)?.offer;
     let (norm, max_magnitude) = offer.statistics.map(|statistics| (statistics.norm, statistics.max_magnitude)).unzip();
     Some(OfferView { site, weight: offer.weight, base: round.get_member_base(site), norm, max_magnitude })
-}
-
-pub fn build_round_summary(round: &Round) -> RoundSummary {
-    RoundSummary {
-        round: round.shape.round,
-        state: round.state,
-        kind: round.shape.kind.erase_dtype(),
-        is_rollback: round.is_rollback(),
-        opened_at_ms: round.opened_at_ms,
-        ended_at_ms: round.ended_at_ms,
-        offered_count: round.members.len() as u32,
-        accepted_count: round.accepted_count,
-        refused_count: round.refusals.len() as u32,
-        is_pinned: round.is_pinned,
-        is_deleted: round.is_deleted,
-    }
 }
 
 pub(super) fn list_rounds(state: &ClusterState, before: RoundId) -> Vec<RoundSummary> {

@@ -8,9 +8,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::assignment::CopyOrder;
-use crate::chain::{SumKey, SumName};
 use crate::error::Error;
 use crate::ids::RoundId;
+use crate::sum_name::{SumKey, SumName};
 
 pub const MAX_PART_MESSAGE_BYTES: usize = 512 << 10;
 

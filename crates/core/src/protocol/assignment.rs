@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::chain::{Member, RoundShape, SumKey, SumName};
+use crate::chain::{Member, RoundShape};
 use crate::digest::Digest;
 use crate::geometry::{Geometry, VectorSpec};
 use crate::identity::Revocations;
 use crate::ids::{NodeName, RoundId, RoundSet, SiteId, SliceIndex, Version};
 use crate::step::StepOrder;
+use crate::sum_name::{SumKey, SumName};
 
 /// Identifies the assignment that an aggregator has applied. The default means none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

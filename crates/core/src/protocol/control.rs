@@ -17,11 +17,12 @@ use super::metadata::{
 use super::records::{ActionRecord, RoundRecord, SignedReceipt};
 use super::report::{AggregatorReport, SiteReport};
 use super::view::{ClusterStatus, Download, Explanation, NodeStatus, RoundSummary, RoundView, SiteInfo, SiteView};
-use crate::chain::{Offer, SumName};
-use crate::cluster::FeatureVersion;
+use crate::chain::Offer;
+use crate::constant::Constant;
 use crate::digest::Digest;
 use crate::download::order::Ticket;
 use crate::error::Error;
+use crate::feature_version::FeatureVersion;
 use crate::geometry::VectorSpec;
 use crate::identity::Identity;
 use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, TimelineId};
@@ -29,7 +30,9 @@ use crate::layout::Layout;
 use crate::model::{FrozenTensors, Model};
 use crate::settings::{ClusterSettings, NodeSpec, SettingValue};
 use crate::statistics::Statistic;
-use crate::step::{Constant, Optimizer, UpdateDtype, UpdateKind};
+use crate::step::Optimizer;
+use crate::sum_name::SumName;
+use crate::update_kind::{UpdateDtype, UpdateKind};
 
 /// The time for which a coordinator holds a poll, unless it has announced a longer one with `Response::PollTime`.
 pub const LONG_POLL_MS: u64 = 1000;

@@ -7,11 +7,11 @@ use shardfold_codec::Codec;
 
 use super::download::DownloadRequest;
 use super::metadata::MetadataPart;
-use crate::chain::SumKey;
 use crate::digest::{ContentHashes, Digest, SliceChecksum, SliceProof};
 use crate::error::Error;
 use crate::ids::{RoundId, SiteId, SliceIndex};
 use crate::rebase::LaneMask;
+use crate::sum_name::SumKey;
 
 /// The site ID under which an operator uploads in a publish round.
 pub const PUBLISHER_SITE: SiteId = SiteId(0);

@@ -5,10 +5,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use shardfold_codec::{Codec, Format};
 
-use crate::chain::{SumKey, SumName};
 use crate::download::object::Secret;
 use crate::download::order::Priority;
 use crate::error::Error;
+use crate::sum_name::{SumKey, SumName};
 
 /// A holder with unanswered requests sends a message at least this often.
 pub const WAITING_INTERVAL_MS: u64 = 1000;

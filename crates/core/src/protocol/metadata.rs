@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::cluster::RoundOpening;
+use super::opening::RoundOpening;
 use crate::ids::{RoundId, RoundSet, TimelineId, Version};
 
 /// Aggregators fetch this many pages of actions, and the records of this many recent rounds besides the kept ones.

@@ -13,6 +13,8 @@ pub mod data;
 pub mod download;
 pub mod hello;
 pub mod metadata;
+pub mod opening;
+pub mod optimizer_options;
 pub mod records;
 pub mod report;
 pub mod view;

@@ -6,12 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use super::metadata::Position;
 use super::view::{QuorumView, RoundState};
+use crate::constant::Constant;
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode};
 use crate::geometry::{RoundKind, VectorSpec};
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
 use crate::model::Model;
-use crate::step::{Constant, Optimizer, UpdateDtype, UpdateKind};
+use crate::step::Optimizer;
+use crate::update_kind::{UpdateDtype, UpdateKind};
 
 /// A logged request of an operator, an enrollment, or a deletion by `keep_rounds`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

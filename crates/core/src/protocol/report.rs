@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::assignment::HeldSum;
-use crate::chain::SumKey;
 use crate::digest::Digest;
 use crate::download::object::Secret;
 use crate::ids::{Holder, NodeName, RoundId, RoundSet, SiteId, SliceIndex, Version};
+use crate::sum_name::SumKey;
 
 /// An aggregator reports at least this often, and at once when its sums or its applied version change.
 pub const REPORT_INTERVAL_MS: u64 = 200;

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::archive::ArchiveStatus;
 use super::control::Schedule;
 use super::report::{PassProgress, Resources, TimeBreakdown};
-use crate::chain::{Offer, SumKey, SumName};
+use crate::chain::Offer;
+use crate::constant::Constant;
 use crate::digest::Digest;
 use crate::download::object::ResultSecrets;
 use crate::download::order::Ticket;
@@ -16,7 +17,9 @@ use crate::geometry::RoundKind;
 use crate::ids::{NodeName, RoundId, SiteId, SliceIndex, UnixMillis};
 use crate::settings::{ClusterSettings, NodeRole};
 use crate::statistics::Outlier;
-use crate::step::{Constant, Optimizer, Step, UpdateDtype, UpdateKind};
+use crate::step::{Optimizer, Step};
+use crate::sum_name::{SumKey, SumName};
+use crate::update_kind::{UpdateDtype, UpdateKind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::{Algorithm, Constant, GradientBase, Optimizer, Step, UpdateKind};
+use super::{Algorithm, GradientBase, Optimizer, Step};
 use crate::arithmetic::{InvalidLane, write_mean};
-use crate::chain::SumKind;
+use crate::constant::Constant;
 use crate::geometry::{Geometry, VectorSpec, get_length};
 use crate::half_float::{narrow_to_bf16, narrow_to_f16, widen_bf16, widen_f16};
 use crate::layout::LaneType;
+use crate::sum_name::SumKind;
+use crate::update_kind::UpdateKind;
 
 /// Holds one range of lanes of each sum. For each range, the caller calls `start_range`, fills every input through
 /// `get_input_mut`, calls `apply_step`, and takes every output from `get_output`.

@@ -13,15 +13,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use arithmetic::StepBuffers;
-pub use optimizer::{Algorithm, Constant, GradientBase, Optimizer, OptimizerKind, OptimizerOptions, UpdateKind};
-pub(crate) use optimizer::{DEFAULT_UNSTEPPED_GLOBS, VARIANCE_GLOBS};
+pub use optimizer::{Algorithm, GradientBase, Optimizer, OptimizerKind};
 use serde::{Deserialize, Serialize};
-pub use shardfold_codec::UpdateDtype;
 
-use crate::chain::{SumKey, SumKind, SumName};
 use crate::digest::Digest;
 use crate::geometry::RoundKind;
 use crate::ids::{RoundId, SliceIndex};
+use crate::sum_name::{SumKey, SumKind, SumName};
 
 /// It is fixed when the round opens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::{Args, ValueEnum};
 use shardfold_config::parse_duration;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::step::UpdateDtype;
+use shardfold_core::update_kind::UpdateDtype;
 
 use super::bound::Capacity;
 use super::local::{CoreList, LocalArguments, parse_core_list};

@@ -12,7 +12,7 @@ use shardfold_core::ids::{NodeName, RoundId, SiteId};
 use shardfold_core::protocol::control::RoundOptions;
 use shardfold_core::protocol::view::RoundView;
 use shardfold_core::settings::NodeRole;
-use shardfold_core::step::UpdateKind;
+use shardfold_core::update_kind::UpdateKind;
 use shardfold_simulator::values::MODEL_SITE;
 use shardfold_simulator::workload::{NodeFault, SitePlan};
 

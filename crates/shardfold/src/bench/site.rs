@@ -12,7 +12,7 @@ use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::control::RoundSelector;
-use shardfold_core::step::{UpdateDtype, UpdateKind};
+use shardfold_core::update_kind::{UpdateDtype, UpdateKind};
 use shardfold_simulator::workload::{SiteFault, SitePlan};
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 use tokio::time::Instant;

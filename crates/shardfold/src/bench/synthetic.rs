@@ -7,7 +7,7 @@ use shardfold_client::{RangeSource, Update};
 use shardfold_core::error::Result;
 use shardfold_core::ids::SiteId;
 use shardfold_core::layout::{LaneType, Segment};
-use shardfold_core::step::UpdateDtype;
+use shardfold_core::update_kind::UpdateDtype;
 use shardfold_simulator::values::{Distribution, ValueGenerator};
 
 /// How many values are generated at a time.

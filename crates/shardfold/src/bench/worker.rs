@@ -19,7 +19,7 @@ use shardfold_client::{Client, Update};
 use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
-use shardfold_core::step::UpdateDtype;
+use shardfold_core::update_kind::UpdateDtype;
 use shardfold_simulator::values::{Distribution, MODEL_SITE};
 use shardfold_simulator::workload::{SiteFault, SitePlan};
 use tokio::io::{AsyncBufReadExt, BufReader};

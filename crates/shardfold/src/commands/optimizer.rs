@@ -5,7 +5,9 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::de::DeserializeOwned;
 use shardfold_core::error::Result;
 use shardfold_core::protocol::control::RoundOptions;
-use shardfold_core::step::{OptimizerKind, OptimizerOptions, UpdateDtype, UpdateKind};
+use shardfold_core::protocol::optimizer_options::OptimizerOptions;
+use shardfold_core::step::OptimizerKind;
+use shardfold_core::update_kind::{UpdateDtype, UpdateKind};
 
 pub(crate) fn build_variant_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
     names: &[&'static str],

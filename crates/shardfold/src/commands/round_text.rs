@@ -1,10 +1,11 @@
 //! Rounds, explanations and schedules as text.
 
 use shardfold_config::format_size;
+use shardfold_core::constant::Constant;
 use shardfold_core::geometry::RoundKind;
 use shardfold_core::protocol::control::Schedule;
 use shardfold_core::protocol::view::{Explanation, RoundSummary, RoundView, Straggler};
-use shardfold_core::step::{Constant, UpdateKind};
+use shardfold_core::update_kind::UpdateKind;
 
 use crate::output::{format_millis, format_sites, format_table, format_time, format_variant, sanitize_text};
 

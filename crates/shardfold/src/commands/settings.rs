@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use clap::Subcommand;
 use shardfold_config::parse_duration;
+use shardfold_core::constant::Constant;
 use shardfold_core::settings::{ClusterSettings, SettingValue};
 use shardfold_core::statistics::Statistic;
-use shardfold_core::step::Constant;
 
 use crate::context::Context;
 use crate::output::{CommandResult, format_millis};

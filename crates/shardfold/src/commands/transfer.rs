@@ -12,7 +12,7 @@ use shardfold_core::arithmetic::MAX_WEIGHT;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::control::RoundSelector;
-use shardfold_core::step::UpdateKind;
+use shardfold_core::update_kind::UpdateKind;
 
 use super::optimizer::build_variant_parser;
 use super::round::get_abort_error;

@@ -2,12 +2,12 @@
 
 use rand::Rng;
 use shardfold_core::cluster::Command;
+use shardfold_core::constant::Constant;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, RoundSet};
 use shardfold_core::leader::Step;
 use shardfold_core::protocol::control::{Request, Response, RoundSelector};
 use shardfold_core::settings::SettingValue;
-use shardfold_core::step::Constant;
 
 use super::{Cluster, EVENT_COUNT};
 

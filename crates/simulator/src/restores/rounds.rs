@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use shardfold_core::chain::{Offer, SumName, build_chain};
+use shardfold_core::chain::{Offer, build_chain};
 use shardfold_core::cluster::{Acceptance, Command, Round, SliceCopies};
 use shardfold_core::digest::Digest;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::RoundId;
 use shardfold_core::leader::Step;
 use shardfold_core::protocol::control::{Request, Response, RoundChange, RoundSelector};
+use shardfold_core::sum_name::SumName;
 
 use super::Cluster;
 use crate::recovery::RecoveryOutcome;

@@ -3,8 +3,9 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use super::*;
+use crate::cluster::Command;
 use crate::cluster::tests::{Fixture, build_offer, build_options};
-use crate::cluster::{Command, FeatureVersion};
+use crate::feature_version::FeatureVersion;
 use crate::ids::RoundId;
 use crate::protocol::control::{RoundChange, RoundOptions};
 use crate::protocol::data::PUBLISHER_SITE;

@@ -1,12 +1,14 @@
 use super::*;
 use crate::chain::Offer;
 use crate::cluster::tests::{CUTOFF_MS, Fixture, build_offer, build_options};
-use crate::cluster::{Command, FeatureVersion, Resumption};
+use crate::cluster::{Command, Resumption};
+use crate::constant::Constant;
 use crate::error::ErrorCode;
+use crate::feature_version::FeatureVersion;
 use crate::ids::{SiteId, TimelineId};
 use crate::protocol::control::{RoundChange, RoundOptions, Schedule};
 use crate::statistics::UpdateStatistics;
-use crate::step::{Constant, UpdateKind};
+use crate::update_kind::UpdateKind;
 
 const GRACE_MS: u64 = 30_000;
 

@@ -12,7 +12,6 @@ pub(super) use self::liveness::{OVERLOAD_TIMEOUT_MS, PARTITION_TIMEOUT_MS};
 pub(super) use self::speed::{MIN_MEASUREMENT_MS, NOISE_FRACTION, RateMeter, Rates};
 use super::Topic;
 use super::placement::ReplicaPlan;
-use crate::chain::{SumKey, SumName};
 use crate::cluster::ClusterState;
 use crate::digest::Digest;
 use crate::download::object::Secret;
@@ -21,6 +20,7 @@ use crate::ids::{Holder, NodeName, RoundId, SiteId, SliceIndex, Version};
 use crate::protocol::assignment::CopyOrder;
 use crate::protocol::report::{ColdInventory, Resources, RoundProgress};
 use crate::settings::{NodeRole, NodeSpec};
+use crate::sum_name::{SumKey, SumName};
 
 /// Stays valid for the leader's lifetime, also after the node is removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,11 +1,11 @@
 //! Applies the aggregators' reports.
 
 use super::{AggregatorIndex, Aggregators, Liveness, SumCopy};
-use crate::chain::SumKey;
 use crate::error::Result;
 use crate::ids::{RoundId, Version};
 use crate::protocol::assignment::HeldSum;
 use crate::protocol::report::{AggregatorReport, SumChanges};
+use crate::sum_name::SumKey;
 
 impl Aggregators {
     pub(super) fn clear_reports(&mut self, index: AggregatorIndex) {

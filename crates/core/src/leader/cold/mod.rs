@@ -18,11 +18,11 @@ use super::Leader;
 use super::aggregators::{AggregatorIndex, Aggregators};
 use super::copies::iterate_digests;
 use super::surplus::has_misplaced_copies;
-use crate::chain::{SumKey, SumName};
 use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{RoundId, RoundSet};
+use crate::sum_name::{SumKey, SumName};
 
 /// While all is checked, a batch is checked again this often, which finds files that were deleted by hand.
 const RECHECK_INTERVAL_MS: u64 = 10_000;

@@ -3,10 +3,10 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::{Moves, Shares};
-use crate::chain::SumKey;
 use crate::ids::SliceIndex;
 use crate::leader::aggregators::{Aggregator, Aggregators};
 use crate::leader::capacity::SliceCosts;
+use crate::sum_name::SumKey;
 
 /// A slice, with the positions in `Shares::entries` of its owner and of its next owner.
 type Handover = (SliceIndex, usize, usize);

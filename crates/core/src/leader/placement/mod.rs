@@ -20,10 +20,10 @@ use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, Liveness};
 use super::capacity::SliceCosts;
 use super::live::LiveState;
 use super::{Leader, ProposalId};
-use crate::chain::SumKey;
 use crate::cluster::{ClusterState, Command, Round, SliceMove};
 use crate::ids::SliceIndex;
 use crate::protocol::view::RoundState;
+use crate::sum_name::SumKey;
 
 const NO_SPACE_CAUSE: &str = "the round does not fit on the disks otherwise";
 

@@ -1,5 +1,6 @@
 use super::*;
-use crate::cluster::{FeatureVersion, MAX_RESULT_COUNT};
+use crate::cluster::MAX_RESULT_COUNT;
+use crate::feature_version::FeatureVersion;
 use crate::leader::Attempt;
 use crate::protocol::control::RequestTag;
 

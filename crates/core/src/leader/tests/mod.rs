@@ -14,7 +14,6 @@ mod status;
 use std::collections::BTreeSet;
 
 use super::{Leader, Step, TICK_INTERVAL_MS};
-use crate::chain::{SumKey, SumName};
 use crate::cluster::Command;
 use crate::cluster::tests::{Fixture, build_options, get_name};
 use crate::digest::Digest;
@@ -27,6 +26,7 @@ use crate::protocol::report::{
     AggregatorReport, ColdInventory, REPORT_INTERVAL_MS, Resources, RoundProgress, SiteReport, SumChanges,
 };
 use crate::protocol::view::{ClusterStatus, SiteView};
+use crate::sum_name::{SumKey, SumName};
 
 /// What an aggregator puts in its reports.
 #[derive(Clone, Default)]

@@ -9,6 +9,7 @@ use super::*;
 use crate::chain::Offer;
 use crate::cluster::merge_tests::{copy_fixture, merge_log, skip_aggregator};
 use crate::cluster::{ClusterState, TimelineCommand};
+use crate::constant::Constant;
 use crate::geometry::VectorSpec;
 use crate::ids::{RoundId, TimelineId};
 use crate::model::Model;
@@ -16,7 +17,8 @@ use crate::protocol::archive::{ArchiveChange, ArchiveDestination};
 use crate::protocol::control::{Invitation, NewSite, RoundChange, RoundOptions, RoundSelector, Schedule};
 use crate::protocol::download::DownloadReport;
 use crate::statistics::{Statistic, UpdateStatistics};
-use crate::step::{Algorithm, Constant, Optimizer, UpdateDtype, UpdateKind};
+use crate::step::{Algorithm, Optimizer};
+use crate::update_kind::{UpdateDtype, UpdateKind};
 
 const SITE_COUNT: u64 = 3;
 const STEP_COUNT: usize = 300;

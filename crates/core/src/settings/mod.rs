@@ -1,10 +1,13 @@
 //! What `init` and `local start` decide about a cluster. The first log entry carries it.
 
+mod table;
+
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::cluster::settings::{ClusterSettings, SettingValue};
+pub(crate) use self::table::SettingName;
+pub use self::table::{ClusterSettings, SettingValue};
 use crate::geometry::VectorSpec;
 use crate::identity::Identity;
 use crate::ids::{NodeName, SiteId};

@@ -3,49 +3,11 @@
 //! A release that adds a command, or a field that changes a command's effect, raises `get_supported` and names the
 //! command in `get_feature_version`. A new effect of an existing command is gated by `has_feature_version`.
 
-use std::fmt;
-
-use serde::{Deserialize, Serialize};
-
 use super::{ClusterState, Command};
 use crate::error::{Error, ErrorCode, Result};
+use crate::feature_version::FeatureVersion;
 use crate::protocol::control::{RoundChange, RoundOptions, Schedule};
 use crate::settings::SettingValue;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct FeatureVersion(pub u32);
-
-/// The version of a state or an entry that 0.1.0 or 0.2.0 wrote.
-impl Default for FeatureVersion {
-    fn default() -> Self {
-        Self(2)
-    }
-}
-
-impl fmt::Display for FeatureVersion {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(formatter)
-    }
-}
-
-impl FeatureVersion {
-    /// What every node that speaks this protocol supports.
-    pub const BASELINE: Self = Self(3);
-    /// Release 0.4.0.
-    pub const V4: Self = Self(4);
-    /// Release 0.5.0.
-    pub const V5: Self = Self(5);
-    /// Release 0.6.0.
-    pub const V6: Self = Self(6);
-    /// Release 0.7.0. A new cluster starts with it.
-    pub const V7: Self = Self(7);
-
-    pub fn get_supported() -> Self {
-        fail::fail_point!("next-release", |_| Self(8));
-        Self::V7
-    }
-}
 
 impl RoundOptions {
     /// Returns the feature version below which a node would skip one of these options.
