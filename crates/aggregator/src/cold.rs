@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardfold_core::ids::{RoundId, RoundSet};
-use shardfold_core::sum_name::SumKey;
 
 use crate::node::Node;
 use crate::scrub::try_list_cold_sums;
@@ -45,12 +44,6 @@ pub async fn run_deletion_retries(node: Arc<Node>) {
         }
         let _ = tokio::task::spawn_blocking(retry_deletions).await;
     }
-}
-
-/// Finds a durable sum. A download continues through this after its round leaves the index, also without a leader.
-pub fn find_durable_sum(node: &Node, key: SumKey) -> Option<StoredSum> {
-    let indexed = node.state.lock().index.get_sum(&key).filter(|stored| stored.is_durable()).cloned();
-    indexed.or_else(|| node.directory.cold.list_sums(key.name.round).ok()?.into_iter().find(|cold| cold.sum.key == key))
 }
 
 async fn evict_results(node: &Arc<Node>) -> io::Result<()> {

@@ -13,9 +13,9 @@ use shardfold_core::protocol::report::{AggregatorReport, REPORT_INTERVAL_MS};
 use shardfold_transport::{ControlClient, TlsContext};
 use tokio::sync::watch;
 
+use crate::dispatch::update_state;
 use crate::node::{Node, State};
 use crate::resources::{count_available_disk_bytes, describe_resources, measure_usage};
-use crate::upload::dispatch::update_state;
 
 const RETRY_DURATION: Duration = Duration::from_secs(10);
 const REPORT_INTERVAL: Duration = Duration::from_millis(REPORT_INTERVAL_MS);

@@ -1,11 +1,15 @@
 //! The aggregator process: runs the fold on real sockets and disks, stores and copies sums, serves downloads.
 
+mod assignment_lag;
+mod blocking;
 mod budget;
 mod buffer;
+mod clock_copy;
 mod cold;
 mod control;
 mod copy;
 mod disk_probe;
+mod dispatch;
 mod download;
 mod metadata;
 mod metrics;
@@ -15,12 +19,14 @@ mod reply;
 mod resources;
 mod scrub;
 mod server;
+mod state_import;
 mod step;
 mod store;
 mod sum_access;
 mod sum_sink;
 mod sum_source;
 mod upload;
+mod upload_connection;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -70,7 +76,7 @@ async fn run_node(config: AggregatorConfig, config_path: PathBuf) -> anyhow::Res
     metrics::start_metrics(&node)?;
     let listener = Listener::start(listener, server::build_admission_limits(&node.budget), node.busy_replies.clone())?;
     tokio::spawn(server::serve_connections(node.clone(), listener));
-    tokio::spawn(upload::dispatch::run_ticks(node.clone()));
+    tokio::spawn(dispatch::run_ticks(node.clone()));
     node.copies.start_executor(node.clone());
     tokio::spawn(cold::maintain_cold_store(node.clone()));
     tokio::spawn(resources::run_memory_checks(node.clone()));

@@ -21,8 +21,11 @@ use shardfold_core::sum_name::SumKey;
 use shardfold_transport::{ControlClient, RateLimiter, TlsContext};
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
+use crate::assignment_lag::retry_on_assignment;
+use crate::blocking::start_blocking;
 use crate::budget::{Budget, DISK_CHUNK_BYTES, choose_thread_count};
 use crate::buffer::{Buffer, BufferPool};
+use crate::clock_copy::ClockCopy;
 use crate::copy::Copies;
 use crate::download::Downloads;
 use crate::quarantine::Quarantine;
@@ -36,8 +39,6 @@ pub const DISK_FAILURE_DURATION: Duration = Duration::from_secs(10);
 const DISK_HANG_DURATION: Duration = Duration::from_secs(20);
 /// An operation's duration is counted in these steps, so that a pause of the process counts as one of them.
 const DISK_HANG_CHECK_INTERVAL: Duration = DISK_FAILURE_DURATION.checked_div(2).unwrap();
-/// How long a request may wait for an assignment that its sender has already seen the effect of.
-const ASSIGNMENT_LAG: Duration = Duration::from_secs(1);
 
 pub struct Node {
     pub config: AggregatorConfig,
@@ -76,7 +77,7 @@ pub struct State {
     /// The timeline of `cursor`.
     pub timeline: TimelineId,
     pub boot_id: u64,
-    pub clock_copy: crate::metadata::ClockCopy,
+    pub clock_copy: ClockCopy,
     pub cursor: AssignmentCursor,
     pub retention: Retention,
     pub index: SumIndex,
@@ -173,6 +174,14 @@ impl Node {
         self.block_bytes
     }
 
+    /// A download continues through this after its round leaves the index, also without a leader.
+    pub fn find_durable_sum(&self, key: SumKey) -> Option<StoredSum> {
+        let indexed = self.state.lock().index.get_sum(&key).filter(|stored| stored.is_durable()).cloned();
+        indexed.or_else(|| {
+            self.directory.cold.list_sums(key.name.round).ok()?.into_iter().find(|cold| cold.sum.key == key)
+        })
+    }
+
     /// Runs a blocking operation on sums, with a staging buffer of `DISK_CHUNK_BYTES`.
     pub async fn run_disk_operation<T: Send + 'static>(
         &self,
@@ -205,16 +214,8 @@ impl Node {
         }
     }
 
-    /// Repeats `attempt` after each assignment until it succeeds, for `ASSIGNMENT_LAG` at most.
-    pub async fn retry_on_assignment<T, E>(&self, mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E> {
-        let mut assignments = self.assignment_signal.subscribe();
-        let deadline = tokio::time::Instant::now() + ASSIGNMENT_LAG;
-        loop {
-            let result = attempt();
-            if result.is_ok() || tokio::time::timeout_at(deadline, assignments.changed()).await.is_err() {
-                return result;
-            }
-        }
+    pub async fn retry_on_assignment<T, E>(&self, attempt: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+        retry_on_assignment(self.assignment_signal.subscribe(), attempt).await
     }
 
     /// A full disk does not count while the spool can still give space back.
@@ -240,25 +241,6 @@ impl Node {
             state.disk_failure = Some(DiskFailure { failed_at: Instant::now(), is_full });
         }
     }
-}
-
-/// `operation` keeps its permit until it ends, because cancelling the caller frees neither its thread nor its buffers.
-pub async fn run_blocking<T: Send + 'static>(
-    permits: &Arc<Semaphore>,
-    operation: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    start_blocking(permits, operation).await?.await?
-}
-
-async fn start_blocking<T: Send + 'static>(
-    permits: &Arc<Semaphore>,
-    operation: impl FnOnce() -> T + Send + 'static,
-) -> io::Result<tokio::task::JoinHandle<T>> {
-    let permit = permits.clone().acquire_owned().await.map_err(io::Error::other)?;
-    Ok(tokio::task::spawn_blocking(move || {
-        let _permit = permit;
-        operation()
-    }))
 }
 
 impl State {
@@ -295,22 +277,5 @@ impl State {
             self.index.insert_sum(stored)
         }
         !is_garbage
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn keep_the_permit_of_a_cancelled_operation() {
-        let permits = Arc::new(Semaphore::new(1));
-        let (sender, receiver) = std::sync::mpsc::channel::<()>();
-        assert!(run_blocking(&permits, move || Ok(receiver.recv())).now_or_never().is_none());
-        assert_eq!(permits.available_permits(), 0);
-        drop(sender);
-        assert!(permits.acquire().await.is_ok());
     }
 }

@@ -16,12 +16,11 @@ use shardfold_core::sum_name::SumKind;
 use tokio::sync::{mpsc, watch};
 
 use crate::budget::DISK_CHUNK_BYTES;
-use crate::cold::find_durable_sum;
 use crate::disk_probe::probe_disk;
+use crate::dispatch::update_state;
 use crate::node::{Node, State};
 use crate::quarantine::QuarantinedFile;
 use crate::store::{FileLabel, StoredSum, SumReader, UnidentifiedFile, is_damage, is_read_failure};
-use crate::upload::dispatch::update_state;
 
 /// After each sum the scrubber rests this many times as long as it worked.
 const REST_FACTOR: u32 = 50;
@@ -388,7 +387,7 @@ async fn restore_intact_file(node: &Arc<Node>, file: QuarantinedFile) {
     };
     let Ok(stored) = stored else { return };
     let (key, task_node) = (stored.sum.key, node.clone());
-    let is_replaced = node.run_disk_operation(move |_| Ok(find_durable_sum(&task_node, key).is_some())).await;
+    let is_replaced = node.run_disk_operation(move |_| Ok(task_node.find_durable_sum(key).is_some())).await;
     if is_replaced.unwrap_or(true) || verify_sum(node, &stored).await.is_err() {
         return;
     }

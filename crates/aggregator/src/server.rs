@@ -20,8 +20,8 @@ use crate::metadata;
 use crate::node::Node;
 use crate::reply::{MAX_MESSAGE_BYTES, build_overload_error, send_reply};
 use crate::sum_source::SumSource;
-use crate::upload::connection::serve_upload;
 use crate::upload::stripes::Stripes;
+use crate::upload_connection::serve_upload;
 
 /// How long a peer may take to send its next request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -76,7 +76,7 @@ impl Server {
         let socket = TcpStream::from_std(socket)?;
         if origin::is_http_request(&socket).await? {
             drop(handshake_permit);
-            return Box::pin(origin::serve_cache(&self.node, socket, socket_permit)).await;
+            return Box::pin(origin::serve_cache(&self.node.downloads, &self.node, socket, socket_permit)).await;
         }
         // The handshake's state is large, and boxed so that it does not stay in every connection's task.
         let connection = handshake_permit.run_handshake(Box::pin(self.node.tls.accept(socket))).await?;
@@ -133,7 +133,7 @@ impl Server {
                 Box::pin(node.downloads.serve_reader(node, &identity, request, reader, writer)).await
             }
             DataRequest::ImportState { round } => {
-                Box::pin(crate::copy::import::serve_import(node, &identity, round, reader, writer)).await
+                Box::pin(crate::state_import::serve_import(node, &identity, round, reader, writer)).await
             }
             DataRequest::Archive => Box::pin(node.copies.archives.serve_part(node, &identity, reader, writer)).await,
             DataRequest::Join { stream } => {

@@ -18,10 +18,10 @@ use shardfold_core::sum_name::SumKey;
 
 use crate::budget::STEP_LANE_COUNT;
 use crate::buffer::Buffer;
+use crate::dispatch::{get_round, update_state};
 use crate::node::Node;
 use crate::scrub::scrub_sum;
 use crate::store::{StoredSum, SumReader, SumWriter};
-use crate::upload::dispatch::{get_round, update_state};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 

@@ -6,18 +6,21 @@ use std::sync::atomic::Ordering;
 
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
+use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::assignment::HeldSum;
 use shardfold_core::sum_name::{SumKey, SumKind, SumName};
+use tokio::sync::watch;
 
 use crate::buffer::Buffer;
+use crate::dispatch::update_state;
+use crate::download::origin::ResultSource;
 use crate::node::{Node, State};
 use crate::reply::build_overload_error;
 use crate::resources::count_available_disk_bytes;
+use crate::scrub;
 use crate::store::{StoredSum, SumWriter};
 use crate::sum_sink::SumSink;
 use crate::sum_source::SumSource;
-use crate::upload::dispatch::update_state;
-use crate::{cold, scrub};
 
 impl SumSource for Arc<Node> {
     fn get_sum(&self, identity: &Identity, key: SumKey) -> Result<StoredSum> {
@@ -26,7 +29,7 @@ impl SumSource for Arc<Node> {
             Identity::Site { .. } if key.name.kind != SumKind::Final => false,
             _ => self.state.lock().retention.is_kept_result(&key.name),
         };
-        is_allowed.then(|| cold::find_durable_sum(self, key)).flatten().ok_or_else(|| {
+        is_allowed.then(|| self.find_durable_sum(key)).flatten().ok_or_else(|| {
             let (name, SumKey { slice, name: sum_name }) = (&self.config.name, key);
             Error::new(
                 ErrorCode::NotFound,
@@ -58,6 +61,20 @@ impl SumSource for Arc<Node> {
     async fn scrub_sum(&self, stored: &StoredSum) {
         // Boxed, so that the rare scrub's state is not in every connection's task.
         Box::pin(scrub::scrub_sum(self, stored)).await
+    }
+}
+
+impl ResultSource for Arc<Node> {
+    fn find_listed_result(&self, round: RoundId) -> Option<SumName> {
+        self.state.lock().retention.find_listed_result(round)
+    }
+
+    fn find_durable_sum(&self, key: SumKey) -> Option<StoredSum> {
+        Node::find_durable_sum(self, key)
+    }
+
+    fn subscribe_to_assignments(&self) -> watch::Receiver<()> {
+        self.assignment_signal.subscribe()
     }
 }
 

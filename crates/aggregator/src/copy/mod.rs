@@ -4,10 +4,9 @@
 //! A replica's bytes usually arrive before the order: `forward` sends them during the fold, and `staging` keeps them.
 //! `orders` requests the rest from a holder's `source`.
 
-mod archive;
+pub mod archive;
 mod egress;
 mod forward;
-pub mod import;
 mod orders;
 mod peers;
 mod receive;

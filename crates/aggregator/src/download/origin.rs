@@ -12,24 +12,36 @@ use std::time::Duration;
 use shardfold_core::download::object::PartPath;
 use shardfold_core::download::order::Priority;
 use shardfold_core::download::tree::count_blocks;
-use shardfold_core::sum_name::SumKey;
+use shardfold_core::ids::RoundId;
+use shardfold_core::sum_name::{SumKey, SumName};
 use shardfold_transport::read_round_trip;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::Downloads;
 use super::object::{Object, take_run};
 use super::sender::{Sender, reset_full_socket};
-use crate::cold::find_durable_sum;
-use crate::node::Node;
+use crate::assignment_lag::retry_on_assignment;
 use crate::reply::WRITE_TIMEOUT;
+use crate::store::StoredSum;
 
 const MAX_REQUEST_BYTES: usize = 4096;
 const MAX_HEADER_COUNT: usize = 64;
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const NOT_FOUND: &str = "404 Not Found";
 const UNAVAILABLE: &str = "503 Service Unavailable";
+
+/// All that serving caches needs from the rest of the aggregator. A cache has no identity, so these check no access.
+pub trait ResultSource {
+    fn find_listed_result(&self, round: RoundId) -> Option<SumName>;
+
+    fn find_durable_sum(&self, key: SumKey) -> Option<StoredSum>;
+
+    fn subscribe_to_assignments(&self) -> watch::Receiver<()>;
+}
 
 struct Request {
     /// `None` unless the request is a `GET` of a well-formed path.
@@ -44,12 +56,17 @@ pub async fn is_http_request(socket: &TcpStream) -> io::Result<bool> {
 }
 
 /// `admission` is dropped once the peer has shown a valid path.
-pub async fn serve_cache(node: &Node, mut socket: TcpStream, admission: impl Send) -> io::Result<()> {
+pub async fn serve_cache(
+    downloads: &Downloads,
+    source: &impl ResultSource,
+    mut socket: TcpStream,
+    admission: impl Send,
+) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    let (round_trip, downloads, mut received) = (read_round_trip(&socket)?, &node.downloads, Vec::new());
+    let (round_trip, mut received) = (read_round_trip(&socket)?, Vec::new());
     let (mut reader, mut writer) = socket.split();
     let mut request = timeout(FIRST_REQUEST_TIMEOUT, read_request(&mut reader, &mut received)).await??;
-    if let Err(status) = wait_for_object(node, &request).await {
+    if let Err(status) = wait_for_object(downloads, source, &request).await {
         return send_refusal(&mut writer, status).await;
     }
     let permit = downloads.cache_permits.try_acquire();
@@ -60,11 +77,11 @@ pub async fn serve_cache(node: &Node, mut socket: TcpStream, admission: impl Sen
     let sender = Sender::new(downloads, slot);
     let serving = async {
         loop {
-            let (path, object) = match wait_for_object(node, &request).await {
+            let (path, object) = match wait_for_object(downloads, source, &request).await {
                 Ok(found) => found,
                 Err(status) => return send_refusal(&mut writer, status).await,
             };
-            run_with_polls(&sender, reader.as_ref(), send_part(node, &sender, &mut writer, path, &object)).await?;
+            run_with_polls(&sender, reader.as_ref(), send_part(downloads, &sender, &mut writer, path, &object)).await?;
             if !request.is_persistent {
                 writer.shutdown().await?;
             }
@@ -117,22 +134,28 @@ fn parse_request(bytes: &[u8]) -> io::Result<Option<(Request, usize)>> {
 }
 
 /// A reader can learn of a commit before the holder does. The error is an HTTP status.
-async fn wait_for_object(node: &Node, request: &Request) -> Result<(PartPath, Arc<Object>), &'static str> {
+async fn wait_for_object(
+    downloads: &Downloads,
+    source: &impl ResultSource,
+    request: &Request,
+) -> Result<(PartPath, Arc<Object>), &'static str> {
     let path = request.path.ok_or(NOT_FOUND)?;
-    node.retry_on_assignment(|| find_object(node, path)).await.map(|object| (path, object))
+    retry_on_assignment(source.subscribe_to_assignments(), || find_object(downloads, source, path))
+        .await
+        .map(|object| (path, object))
 }
 
-fn find_object(node: &Node, path: PartPath) -> Result<Arc<Object>, &'static str> {
-    let objects = &node.downloads.objects;
-    let find_result = |round| node.state.lock().retention.find_listed_result(round).ok_or(NOT_FOUND);
+fn find_object(downloads: &Downloads, source: &impl ResultSource, path: PartPath) -> Result<Arc<Object>, &'static str> {
+    let objects = &downloads.objects;
+    let find_result = |round| source.find_listed_result(round).ok_or(NOT_FOUND);
     let sum_key = SumKey { name: find_result(path.object.round)?, slice: path.object.slice };
     let reference = path.object.reference.map(find_result).transpose()?;
     let key = objects.derive_key(sum_key, path.object.format, reference);
-    let stored = path.is_authentic(key).then(|| find_durable_sum(node, sum_key)).flatten().ok_or(NOT_FOUND)?;
+    let stored = path.is_authentic(key).then(|| source.find_durable_sum(sum_key)).flatten().ok_or(NOT_FOUND)?;
     if path.locate_blocks(count_blocks(stored.sum.byte_count)).is_empty() {
         return Err(NOT_FOUND);
     }
-    let reference = (reference.and_then(|name| find_durable_sum(node, SumKey { name, ..sum_key })))
+    let reference = (reference.and_then(|name| source.find_durable_sum(SumKey { name, ..sum_key })))
         .filter(|reference| reference.sum.byte_count == stored.sum.byte_count);
     objects.get_object(key, &stored, reference.as_ref(), path.object.format).ok_or(UNAVAILABLE)
 }
@@ -144,13 +167,13 @@ async fn send_refusal(writer: &mut WriteHalf<'_>, status: &str) -> io::Result<()
 }
 
 async fn send_part(
-    node: &Node,
+    downloads: &Downloads,
     sender: &Sender<'_>,
     writer: &mut WriteHalf<'_>,
     path: PartPath,
     object: &Arc<Object>,
 ) -> io::Result<()> {
-    let (downloads, sum) = (&node.downloads, object.spec.stored.sum);
+    let sum = object.spec.stored.sum;
     let (mut blocks, run_length) =
         (path.locate_blocks(count_blocks(sum.byte_count)), downloads.queue.get_max_run_length());
     let runs: Vec<_> = std::iter::from_fn(|| take_run(&mut blocks, run_length)).collect();

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::Downloads;
 use super::object::{Extent, Object};
 use super::queue::Slot;
-use crate::node::run_blocking;
+use crate::blocking::run_blocking;
 use crate::reply::{WRITE_TIMEOUT, build_overload_error};
 
 const MIN_UNSENT_BYTES: u32 = 16 << 10;

@@ -1,6 +1,5 @@
 //! Keeps this aggregator's copy of the coordinators' metadata current, and serves it to a recovering leader.
 
-mod clock;
 mod files;
 mod scrub;
 
@@ -10,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-pub use clock::ClockCopy;
 pub use files::read_retired_ca_count;
 use files::{MetadataFiles, append_and_sync};
 use scrub::Scrubber;
@@ -28,6 +26,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::clock_copy::get_boot_time;
 use crate::control::{build_response_error, call_leader};
 use crate::node::Node;
 use crate::reply::{WRITE_TIMEOUT, send_reply};
@@ -83,7 +82,7 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
     loop {
         mirror.scrub_files().await;
         let (node, request) = (mirror.node.clone(), Request::PollMetadata(Box::new(mirror.build_position_report())));
-        let requested_at = clock::get_boot_time();
+        let requested_at = get_boot_time();
         let response = tokio::select! {
             response = call_leader(&node.control, &request) => response?,
             never = mirror.reconcile_records() => match never {},

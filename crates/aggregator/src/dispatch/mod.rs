@@ -1,5 +1,8 @@
 //! Feeds events to the fold and executes its actions.
 
+mod loading;
+mod planted_bugs;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -11,13 +14,12 @@ use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::data::UploadCommand;
 use tokio::time::MissedTickBehavior;
 
-use super::loading::ReadBatch;
-use super::planted_bugs;
-use super::state::LiveRound;
+use self::loading::ReadBatch;
 use crate::budget::DISK_CHUNK_BYTES;
 use crate::buffer::Block;
 use crate::node::{Node, State};
 use crate::store::{SumIndex, SumWriter};
+use crate::upload::state::LiveRound;
 
 /// Runs `change` under the lock, then the fold's actions. Additions run on this thread, outside the lock, while
 /// the block that just arrived is in its cache.

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use shardfold_core::fold::{FoldJob, Location, Source, TaskId};
 use shardfold_core::sum_name::SumKey;
 
-use super::log_file::LogFile;
-use super::state::LiveRound;
 use crate::budget::DISK_CHUNK_BYTES;
 use crate::buffer::{Block, Buffer, BufferPool, PAGE_BYTES};
 use crate::store::{StoredSum, SumIndex, SumReader, SumWriter};
+use crate::upload::log_file::LogFile;
+use crate::upload::state::LiveRound;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum FileId {

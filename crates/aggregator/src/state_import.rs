@@ -15,11 +15,11 @@ use shardfold_transport::object_store::STALL_TIMEOUT;
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::time::timeout;
 
-use super::archive::{ping_during, send_reply};
 use crate::budget::ARCHIVE_CHUNK_BYTES;
+use crate::copy::archive::{ping_during, send_reply};
+use crate::dispatch::{get_round, update_state};
 use crate::node::Node;
 use crate::sum_sink::SumSink;
-use crate::upload::dispatch::{get_round, update_state};
 
 /// An import has the memory of one part of an archive.
 const CHUNK_BYTES: usize = 4 * ARCHIVE_CHUNK_BYTES;

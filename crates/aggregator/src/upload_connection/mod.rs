@@ -1,5 +1,7 @@
 //! One site's upload connection: sends the fold's credit and hands it the blocks that come back.
 
+mod replies;
+
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
@@ -20,15 +22,15 @@ use shardfold_transport::{FrameReader, FrameWriter, read_tcp_info, scale_timeout
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, timeout};
 
-use super::dispatch::{get_round, update_state};
-use super::reference::UploadDecoder;
-use super::replies::{Reply, ReplyParser, build_protocol_error};
-use super::state::{LiveRound, UploadHandle};
+use self::replies::{Reply, ReplyParser, build_protocol_error};
 use crate::budget::BATCH_BYTES;
 use crate::buffer::Block;
+use crate::dispatch::{get_round, update_state};
 use crate::node::{Node, State};
 use crate::reply::{WRITE_TIMEOUT, build_overload_error, send_reply};
 use crate::sum_source::SumSource;
+use crate::upload::reference::UploadDecoder;
+use crate::upload::state::{LiveRound, UploadHandle};
 
 /// A request for masked lanes waits for others to share its packet, for half of the last ping's round trip and at most
 /// this long. That round trip includes the queues at both ends, so a busy node gets larger batches.
