@@ -1,4 +1,4 @@
-# N288: `SiteLoop` missed copies that no sample matched exactly (partly open)
+# N288: `SiteLoop` missed copies that no sample matched exactly
 
 **Found by** an independent test of the clients, by a model.
 
@@ -6,27 +6,17 @@
 
 | Case | Cause | Fix |
 |---|---|---|
-| Stale master weights, and noise after the last step | The model no longer equaled them | Also compare before the next step, through a weak reference to the loaded storage |
-| A stale flat buffer that starts with a scalar, or with a tensor that the load left unchanged | Only its first tensor could match | Skip such tensors, at up to 64 offsets |
+| Stale master weights, and noise after one step or after each | The model never equaled them | Refuse if no optimizer has trained the loaded values, and the model is nearer to the trained copy than to them |
+| A schedule-free optimizer pulls the model to its own earlier iterate: 5 steps at a learning rate of 0.001 moved a weight by 0.14 | That iterate equals no weights | Refuse state that resembles the weights from before the load |
+| A stale flat buffer that starts with padding, a scalar, or a tensor that the load left unchanged | Only its first tensor could match | Search it for eight of the model's tensors, unless its start or the previous iteration identifies it |
 | Captured NumPy views, of which `module.to()` replaces some | Arrays were not sampled | Sample the tensor that is the array's `base` |
 | A captured state dict, of which the iteration replaces a layer | The new module had no sample from the start | Record which modules own each name at the load, and resolve the name again at `submit` |
 
 **Failed attempts.** The first fix for noise passed its test, but refused only 6 of 120 simulated federations. After noise, a master differs from the model's values before
-the next load, so the check now remembers which tensors had the loaded values in the previous iteration. And a first step can leave a tensor unchanged, as before
-a layer of zeros, so the comparison repeats while the model equals the unchanged copy. Stopping the search of a flat buffer at its first loaded tensor missed those behind an unchanged one.
+the next load, so the check remembers which tensors had the loaded values in the previous iteration. The second compared the model with the master before each later step, through a weak
+reference to its storage. It missed iterations of one step, and noise after each step. Skipping known tensors at the start of a flat buffer missed padding. The rules above replace both.
+
+**What no rule can tell apart.** Seen from outside, a schedule-free step and a moving average in the state are the same: after each, the weights, the state and their changes obey one linear relation.
+Only the direction of the dependence differs. Master weights with noise likewise look like a personal copy beside a model that is updated without an optimizer. Both correct programs are rare, and pass with `allow_stale_optimizer`.
 
 **Tests.** python/tests/test_site_loop_optimizers.py.
-
-## Still open
-
-These rules were considered, and none was built.
-
-| Case | Rule | Why it fails |
-|---|---|---|
-| Stale masters with one step and then noise, or noise after each step | Accept a tolerance | A personal copy and the model can converge to the same values |
-| | Compare in a hook after the step | A program copies its masters into the model after that hook. It would see only masters in the optimizer's state |
-| | Refuse a stale copy that has the model's gradient | A correct program can apply one gradient to both, and a state dict has no gradients |
-| A flat buffer with padding before its first changed tensor | Search the buffer for the values | A pass over each buffer for each candidate tensor |
-| A schedule-free optimizer pulls the model to its own earlier iterate: 5 steps at a learning rate of 0.001 moved a weight by 0.14 | Refuse state that resembles the earlier weights | Moving averages and proximal terms have such state too |
-
-The first case has expected failures in `test_stale_master_weights_before_noise_are_refused`. DeepSpeed is not affected, because the loop refreshes it.

@@ -18,6 +18,7 @@ from shardfold._site_loop.training import TrainingCheck
 
 ROUND_COUNT = 5
 SITE_COUNT = 2
+PADDING_COUNT = 5
 OPTIMIZERS: dict[str, Any] = {
     "sgd": lambda tensors: torch.optim.SGD(tensors, 0.05),
     "sgd_high_rate": lambda tensors: torch.optim.SGD(tensors, 1, momentum=0.9),
@@ -37,6 +38,8 @@ CORRECT_STYLES = (
     "loaded_flat_master_after_scalar",
     "personal_flat_copy_after_scalar",
     "copy_in_and_out_of_arrays",
+    "loaded_padded_flat_master_and_noise",
+    "reset_schedule_free",
 )
 FAULTY_STYLES = (
     "stale_master",
@@ -44,6 +47,8 @@ FAULTY_STYLES = (
     "copy_out_only",
     "stale_master_and_noise",
     "stale_flat_master_after_scalar",
+    "stale_padded_flat_master_and_noise",
+    "stale_schedule_free",
 )
 
 
@@ -95,8 +100,10 @@ class Site:
         self.optimizer = OPTIMIZERS[setup.optimizer]((self.masters or self.parameters) + personal)
 
     def flatten_groups(self, attribute: str) -> list[torch.Tensor]:
+        padding = torch.zeros(PADDING_COUNT * ("padded" in self.setup.style))
         return [
-            torch.cat([getattr(item, attribute).flatten() for item in group]).float() for group in self.groups
+            torch.cat([padding, *(getattr(item, attribute).flatten() for item in group)])
+            for group in self.groups
         ]
 
     def run_step(self) -> None:
@@ -112,9 +119,16 @@ class Site:
             # The copy stays as near to the model as another minibatch would keep it.
             gradient = self.flatten_groups("grad")[0]
             self.personal_buffer.grad = gradient * (1 + torch.randn_like(gradient) / 10)
+        starts = [item.detach().clone() for item in self.parameters]
         self.optimizer.step()
+        for parameter, start in zip(
+            self.parameters, starts if "schedule_free" in style else (), strict=False
+        ):
+            iterate = self.optimizer.state[parameter].setdefault("z", start.clone())
+            parameter.detach().lerp_(iterate.add_(parameter.detach() - start), 0.5).lerp_(start, 0.5)
         if self.masters:
-            segments = torch.split(torch.cat(self.masters), [item.numel() for item in self.parameters])
+            sizes = [item.numel() for item in self.parameters]
+            segments = torch.cat(self.masters)[-sum(sizes) :].split(sizes)
             for parameter, values in zip(self.parameters, segments, strict=True):
                 parameter.detach().copy_(values.view_as(parameter))
         for name, tensor in self.network.state_dict().items():
@@ -137,6 +151,8 @@ class Site:
         self.check.start_iteration(model, self.setup.style.startswith(("copy_", "moving", "personal")))
         if self.setup.style.startswith("copy_in_and_out"):
             self.network.load_state_dict(self.state)
+        elif self.setup.style.startswith("reset_"):
+            self.optimizer.state.clear()
         elif self.setup.style.startswith("loaded_"):
             for master, values in zip(self.masters, self.flatten_groups("data"), strict=True):
                 master.copy_(values)

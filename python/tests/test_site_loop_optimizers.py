@@ -1,5 +1,6 @@
 """`SiteLoop` with optimizers whose state resembles the weights, and with copies that are hard to identify."""
 
+import contextlib
 import copy
 
 import pytest
@@ -16,7 +17,7 @@ from test_site_loop_models import (
 )
 
 import shardfold
-from shardfold._site_loop.samples import WeakTensor
+from shardfold._site_loop import samples
 
 pytestmark = pytest.mark.timeout(TIMEOUT_SECONDS)
 
@@ -48,13 +49,13 @@ def view_as_arrays(network):
     return {name: tensor.numpy() for name, tensor in network.state_dict().items()}
 
 
-SINGLE_STEP_MARK = pytest.mark.xfail(
-    reason="N288: no hook runs between the step and the noise", raises=pytest.fail.Exception, strict=True
-)
+def expect_stale_error(is_stale):
+    pattern = r"not trained from the loaded round.*allow_stale_optimizer=True"
+    return pytest.raises(shardfold.InvalidInputError, match=pattern) if is_stale else contextlib.nullcontext()
 
 
 @pytest.mark.parametrize("layout", ["separate", "flat", "state"])
-@pytest.mark.parametrize("step_count", [2, pytest.param(1, marks=SINGLE_STEP_MARK)])
+@pytest.mark.parametrize("step_count", [1, 2])
 def test_stale_master_weights_before_noise_are_refused(operator, client, layout, step_count):  # noqa: F811
     network = build_network(1).bfloat16()
     run_step = create_master_step(network, layout)
@@ -64,7 +65,7 @@ def test_stale_master_weights_before_noise_are_refused(operator, client, layout,
         for _ in range(step_count):
             compute_gradients(network)
             run_step()
-        add_noise(network)
+            add_noise(network)
         with pytest.raises(shardfold.InvalidInputError, match="not trained from the loaded round"):
             loop.submit()
 
@@ -176,13 +177,69 @@ def test_module_that_temporarily_holds_personal_master_weights_is_accepted(opera
     assert_same_tensors(operator.fetch_state_dict(round)[1], train_network(expected).state_dict())
 
 
-def test_weak_tensor_neither_keeps_nor_reallocates_memory():
-    tensor = torch.arange(12.0).view(3, 4)
-    weak_tensor = WeakTensor(tensor[1:].T)
-    assert weak_tensor.take_sample().values[:3].tolist() == [4, 8, 5]
-    tensor.untyped_storage().resize_(0)
-    assert weak_tensor.take_sample() is None
-    assert tensor.untyped_storage().nbytes() == 0
-    tensor.untyped_storage().resize_(48)
-    del tensor
-    assert weak_tensor.take_sample() is None
+@pytest.mark.parametrize("has_noise", [False, True])
+@pytest.mark.parametrize("is_stale", [False, True])
+def test_flat_master_with_padding(operator, client, monkeypatch, is_stale, has_noise):  # noqa: F811
+    monkeypatch.setattr(samples, "SEARCH_BLOCK_ELEMENT_COUNT", 4)
+    network, published = build_network(1).bfloat16(), build_network(0).bfloat16()
+    parameters = list(network.parameters())
+
+    def flatten_tensors(tensors):
+        return torch.cat(
+            [torch.nn.functional.pad(item.detach().flatten(), (7, 0)) for item in tensors]
+        ).float()
+
+    master = flatten_tensors(parameters)
+    publish_and_open_round(operator, published.state_dict())
+    with shardfold.SiteLoop(client, network) as loop:
+        next(iter(loop))
+        if not is_stale:
+            master.copy_(flatten_tensors(parameters))
+        compute_gradients(network)
+        master.grad = flatten_tensors(item.grad for item in parameters)
+        torch.optim.SGD([master], lr=1).step()
+        for item, values in zip(
+            parameters, master.split([item.numel() + 7 for item in parameters]), strict=True
+        ):
+            item.detach().copy_(values[7:].view_as(item))
+        if has_noise:
+            add_noise(network)
+        with expect_stale_error(is_stale):
+            loop.submit()
+    assert len(loop.receipts) == (not is_stale)
+
+
+class ScheduleFreeSGD(torch.optim.Optimizer):
+    """Each step moves a parameter toward the iterate `z`, which equals it only before the first step."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters, {})
+
+    @torch.no_grad()
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            iterate = self.state[parameter].setdefault("z", parameter.clone())
+            parameter.lerp_(iterate.sub_(parameter.grad.sign() / 100), 0.5)
+
+
+@pytest.mark.parametrize("remedy", [None, "reset", "refresh", "option"])
+def test_schedule_free_state_from_before_the_load(operator, client, remedy):  # noqa: F811
+    network = build_network(1)
+    optimizer = ScheduleFreeSGD(network.parameters())
+    operator.publish(network.state_dict(), new_layout=True)
+    with shardfold.SiteLoop(client, network, allow_stale_optimizer=remedy == "option") as loop:
+        for seed in (0, 2):
+            round = publish_and_open_round(operator, build_network(seed).state_dict())
+            next(iter(loop))
+            for parameter, state in optimizer.state.items():
+                if remedy == "reset":
+                    state.clear()
+                elif remedy == "refresh":
+                    state["z"].copy_(parameter.detach())
+            for _ in range(3):
+                compute_gradients(network)
+                optimizer.step()
+            with expect_stale_error(seed == 2 and remedy is None):
+                loop.submit()
+                operator.wait_for_round(round)
+    assert len(loop.receipts) == (2 if remedy else 1)

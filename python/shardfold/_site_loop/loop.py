@@ -83,6 +83,7 @@ class SiteLoop:
     `resize` gets the cluster's model when `model` does not match it, and changes `model` or returns another.
     `apply_pending` adds the site's own deltas that `base` does not include yet to the loaded values.
     `allow_unchanged` submits tensors that the iteration did not change, which are otherwise refused.
+    `allow_stale_optimizer` accepts an optimizer that keeps a copy of the weights from before a load.
     Other arguments are those of `Client.fetch_into`. With DTensors or a `group`, every rank runs the loop.
     """
 
@@ -96,6 +97,7 @@ class SiteLoop:
         resize: Callable[[ModelDescription], SiteModel | None] | None = None,
         apply_pending: bool = True,
         allow_unchanged: bool = False,
+        allow_stale_optimizer: bool = False,
         skip_frozen: bool = False,
         tied: Mapping[str, str] | None = None,
         max_rate: Rate | None = None,
@@ -113,6 +115,7 @@ class SiteLoop:
         self._resize = resize
         self._apply_pending = apply_pending
         self._allow_unchanged = allow_unchanged
+        self._allow_stale_optimizer = allow_stale_optimizer
         self._skip_frozen = skip_frozen
         self._tied = dict(tied or {})
         self._transfer_options = {"max_rate": max_rate, "progress": progress}
@@ -135,7 +138,7 @@ class SiteLoop:
         self._unsubmitted_round: int | None = None
         self._may_hold_statistics = False
         self._frozen = FrozenTensors()
-        self._training_check = TrainingCheck()
+        self._training_check = TrainingCheck(self._allow_stale_optimizer)
         self._resized_origin: int | None = None
         loop_id = self._loop_id = self._agree_on_loop_id()
         self._worker = Worker(self._client, self._group, f"{loop_id}/loop")

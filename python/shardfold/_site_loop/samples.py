@@ -3,7 +3,6 @@
 import bisect
 import functools
 import math
-import weakref
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
@@ -13,6 +12,11 @@ from shardfold.errors import InvalidInputError
 
 # These are the same for all sizes, so a tensor matches its first shard and a flat buffer that starts with it.
 SAMPLE_INDEXES = sorted({int(1.2**exponent) - 1 for exponent in range(150)})
+SEARCH_BLOCK_ELEMENT_COUNT = 1 << 24
+# Unrelated values are at least one standard deviation from a tensor's, and an earlier iterate is much nearer.
+MAX_RELATIVE_DISTANCE = 0.7
+# Fewer values can be that near by chance.
+MIN_SIMILAR_VALUE_COUNT = 8
 
 
 class Sample(NamedTuple):
@@ -27,6 +31,19 @@ class Sample(NamedTuple):
         narrow, wide = sorted((self.values, other.values), key=lambda values: values.itemsize)
         count = min(len(narrow), len(wide))
         return bool(narrow[:count].equal(wide[:count].to(narrow.dtype)))
+
+    def resembles(self, other: "Sample") -> bool:
+        """Returns whether the values are those of `other`, apart from training steps or noise."""
+        count = min(len(self.values), len(other.values))
+        if count < MIN_SIMILAR_VALUE_COUNT:
+            return self.matches(other)
+        deviation = other.values[:count].double().std(correction=0).item()
+        return self.compute_distance(other) < MAX_RELATIVE_DISTANCE * deviation
+
+    def compute_distance(self, other: "Sample") -> float:
+        """Returns the root mean square of the differences at the indexes that both samples have."""
+        count = min(len(self.values), len(other.values))
+        return float(self.values[:count].double().dist(other.values[:count].double())) / math.sqrt(count)
 
     def is_constant(self) -> bool:
         return bool(self.values.eq(self.first_value).all())
@@ -79,21 +96,22 @@ def identify_storage(tensor: Any) -> int | None:
     return None if tensor is None else tensor.untyped_storage().data_ptr()
 
 
-class WeakTensor:
-    """Refers to the memory of a tensor that has a sample, without keeping that memory allocated."""
-
-    def __init__(self, tensor: Any) -> None:
-        tensor = select_dense_tensor(tensor)
-        storage = tensor.untyped_storage()
-        self._storage_reference, self._byte_count = weakref.ref(storage), storage.nbytes()
-        self._dtype, self._layout = tensor.dtype, (tensor.storage_offset(), tensor.shape, tensor.stride())
-
-    def take_sample(self) -> Sample | None:
-        """Returns None if the memory was freed or resized, as FSDP does."""
-        import torch
-
-        storage = self._storage_reference()
-        if storage is None or storage.nbytes() != self._byte_count:
-            return None
-        tensor = torch.empty(0, dtype=self._dtype, device=storage.device)
-        return sample_tensor(tensor.set_(storage, *self._layout))
+def search_buffer(buffer: Any, sample: Sample) -> int | None:
+    """Returns an offset at which the one-dimensional `buffer` has the values of `sample`."""
+    buffer = select_dense_tensor(buffer)
+    dtype = min(buffer.dtype, sample.values.dtype, key=lambda dtype: dtype.itemsize)
+    values = sample.values.to(buffer.device, dtype)
+    # Few elements equal the largest value, even in a buffer of mostly zeros.
+    anchor = int(values.abs().argmax())
+    end_offset = len(buffer) - sample.element_count + 1
+    for start in range(0, end_offset, SEARCH_BLOCK_ELEMENT_COUNT):
+        block = buffer[start + SAMPLE_INDEXES[anchor] :][
+            : min(SEARCH_BLOCK_ELEMENT_COUNT, end_offset - start)
+        ]
+        offsets = block.to(dtype).eq(values[anchor]).nonzero().flatten() + start
+        for index, value in zip(SAMPLE_INDEXES, values, strict=False):
+            if not len(offsets := offsets[buffer[offsets + index].to(dtype).eq(value)]):
+                break
+        else:
+            return int(offsets[0])
+    return None

@@ -7,7 +7,7 @@ import functools
 import gc
 import sys
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from itertools import chain, starmap
 from typing import Any, NamedTuple
@@ -15,10 +15,11 @@ from weakref import WeakSet, ref
 
 from shardfold._site_loop.samples import (
     Sample,
-    WeakTensor,
     identify_storage,
     sample_tensor,
     sample_tensors,
+    search_buffer,
+    select_dense_tensor,
     unwrap_array,
 )
 from shardfold._tensors import convert_model_errors
@@ -28,8 +29,8 @@ from shardfold.errors import InvalidInputError, build_argument_error
 MAX_SAMPLED_TENSOR_COUNT = 32
 # Fewer values can be equal by chance.
 MIN_MASTER_VALUE_COUNT = 4
-# A flat buffer is sampled at no more offsets.
-MAX_OFFSET_COUNT = 64
+# A flat buffer is searched for this many of the model's tensors, in two passes for each.
+MAX_SEARCHED_TENSOR_COUNT = 8
 
 _active_checks: "WeakSet[TrainingCheck]" = WeakSet()
 _active_checks_lock = threading.Lock()
@@ -65,22 +66,6 @@ def find_owners(modules: list[Any], tensors: Mapping[str, Any]) -> Iterator[tupl
                 yield name, module
 
 
-def sample_segments(tensor: Any, skipped: Mapping[int, list[Sample]]) -> Iterator[tuple[int, Sample]]:
-    """Yields samples at offset 0 and, in a flat buffer, after each leading tensor that `skipped` has.
-
-    The keys of `skipped` are element counts.
-    """
-    offsets = [0]
-    for offset in offsets:
-        if (sample := sample_tensor(tensor, offset)) is None:
-            return
-        yield offset, sample
-        for count, candidates in skipped.items() if tensor.ndim == 1 else ():
-            is_new = len(offsets) < MAX_OFFSET_COUNT and offset + count not in offsets
-            if is_new and count < sample.element_count and any(map(sample.matches, candidates)):
-                offsets.append(offset + count)
-
-
 def refresh_deepspeed_masters(tensors: Mapping[str, Any]) -> None:
     """Copies `tensors` into the float32 master weights of each DeepSpeed engine that trains them."""
     if (engine_class := getattr(sys.modules.get("deepspeed"), "DeepSpeedEngine", None)) is None:
@@ -100,8 +85,13 @@ def list_own_tensors(module: Any, kind: str) -> list[tuple[str, Any]]:
     return [(name, item) for name, item in list(vars(module).get(kind, {}).items()) if item is not None]
 
 
-def select_evenly(items: list[Any]) -> list[Any]:
-    return items[:: len(items) // MAX_SAMPLED_TENSOR_COUNT + 1]
+def select_evenly(items: list[Any], max_count: int = MAX_SAMPLED_TENSOR_COUNT) -> list[Any]:
+    return items[:: len(items) // max_count + 1]
+
+
+def get_address(tensor: Any) -> int | None:
+    tensor = select_dense_tensor(tensor)
+    return None if tensor is None else tensor.data_ptr()
 
 
 def get_version(tensor: Any) -> int:
@@ -145,12 +135,13 @@ class StaleCopy(NamedTuple):
     offset: int
     start: Sample
 
-    def has_overwritten(self, model_sample: Sample | None) -> bool:
-        """Returns whether the copy was trained and the model's tensor has the result."""
-        trained = sample_tensor(self.tensor, self.offset)
-        return bool(
-            trained and model_sample and not trained.matches(self.start) and trained.matches(model_sample)
-        )
+
+def build_stale_error(name: str, cause: str) -> InvalidInputError:
+    return build_argument_error(
+        f"tensor {name!r} was not trained from the loaded round: {cause}; at the start of each iteration, "
+        "load the model's values into that copy or create the optimizer again; if the copy is meant to "
+        "outlast a round, pass allow_stale_optimizer=True to SiteLoop"
+    )
 
 
 def build_copy_error(name: str, module: Any, parameter_name: str) -> InvalidInputError:
@@ -164,18 +155,22 @@ def build_copy_error(name: str, module: Any, parameter_name: str) -> InvalidInpu
 class TrainingCheck:
     """The methods take the model's updated tensors by local name. Only samples of them are kept."""
 
-    def __init__(self) -> None:
+    def __init__(self, allow_stale_optimizer: bool = False) -> None:
+        self._allow_stale_optimizer = allow_stale_optimizer
         self._previous: dict[str, Sample] = {}
         self._loaded: dict[str, Sample] = {}
         self._versions: dict[str, int] = {}
         self._storages: set[int | None] = set()
         self._parameters: list[SampledParameter] = []
         self._owners: list[tuple[str, ref[Any]]] = []
-        self._weak_tensors: dict[str, WeakTensor] = {}
-        # For the ID of each optimizer that has stepped, the copies to compare at its next step.
-        self._pending_copies: dict[int, list[StaleCopy]] = {}
+        self._name_by_address: dict[int | None, str] = {}
+        # The IDs of the optimizers that have stepped, and the storages of their parameters.
+        self._optimizer_ids: set[int] = set()
+        self._stepped_storages: set[int | None] = set()
+        self._has_refreshed_copy = False
         self._stale_copies: list[StaleCopy] = []
-        self._overwriting_copies: list[StaleCopy] = []
+        # The name of each tensor with stale state, and the description of that state.
+        self._stale_states: list[tuple[str, str]] = []
         # For the ID of an optimizer's tensor, the offsets and names of the loaded values that it had. After
         # noise, only these identify a master, because it differs from the values before the next load.
         self._links: dict[int, list[tuple[int, str]]] = {}
@@ -198,7 +193,7 @@ class TrainingCheck:
             return
         refresh_deepspeed_masters(tensors)
         self._storages = {identify_storage(tensors[name]) for name in self._loaded}
-        self._weak_tensors = {name: WeakTensor(tensors[name]) for name in self._loaded}
+        self._name_by_address = {get_address(tensors[name]): name for name in self._loaded}
         if may_be_copies:
             modules = find_modules()
             owners = find_owners(modules, {name: tensors[name] for name in self._loaded})
@@ -210,100 +205,116 @@ class TrainingCheck:
                 for name, parameter in list_own_tensors(module, "_parameters")
                 if (sample := sample_tensor(parameter))
             ]
-        register_step_hook()
-        with _active_checks_lock:
-            _active_checks.add(self)
+        if not self._allow_stale_optimizer:
+            register_step_hook()
+            with _active_checks_lock:
+                _active_checks.add(self)
 
     def end_iteration(self) -> None:
         with _active_checks_lock:
             _active_checks.discard(self)
-        self._versions, self._parameters, self._owners, self._weak_tensors = {}, [], [], {}
-        self._pending_copies, self._stale_copies, self._overwriting_copies = {}, [], []
+        self._versions, self._parameters, self._owners = {}, [], []
+        self._optimizer_ids, self._stepped_storages, self._has_refreshed_copy = set(), set(), False
+        self._stale_copies, self._stale_states = [], []
 
     def inspect_optimizer(self, optimizer: Any) -> None:
-        """Runs before a step. A later step shows the result of the first, without any final noise."""
-        if (copies := self._pending_copies.get(id(optimizer))) is not None:
-            self._pending_copies[id(optimizer)] = list(self._compare_copies(copies))
+        """Runs before each step. By the first one, the program has refreshed the copies that it ever will."""
+        if id(optimizer) in self._optimizer_ids:
             return
+        self._optimizer_ids.add(id(optimizer))
         self._has_trained = True
-        copies = list(self._find_stale_copies(optimizer))
-        self._stale_copies += copies
-        # A model that lacks the loaded values, or has another master, may hold a personal copy temporarily.
-        refreshed_names = {name for links in self._links.values() for _, name in links}
-        self._pending_copies[id(optimizer)] = [
-            copy
-            for copy in copies
-            if copy.name not in refreshed_names
-            if (sample := self._sample_loaded_memory(copy.name)) and sample.matches(self._loaded[copy.name])
+        replaced = {
+            name: previous
+            for name, previous in self._previous.items()
+            if len(previous.values) >= MIN_MASTER_VALUE_COUNT
+            if not previous.matches(self._loaded.get(name, previous))
+        }
+        own_parameters, other_parameters = [], []
+        for parameter in chain.from_iterable(group["params"] for group in optimizer.param_groups):
+            self._stepped_storages.add(storage := identify_storage(parameter))
+            (own_parameters if storage in self._storages else other_parameters).append(parameter)
+        # Each parameter that has a loaded tensor, with the offset and the name of that tensor.
+        loaded = [
+            (item, 0, self._name_by_address.get(get_address(item), ""))
+            for item in select_evenly(own_parameters)
         ]
-
-    def _compare_copies(self, copies: list[StaleCopy]) -> Iterator[StaleCopy]:
-        """Yields those that the model equals and that no step has changed, as at a learning rate of 0."""
-        for copy in copies:
-            sample = self._sample_loaded_memory(copy.name)
-            if copy.has_overwritten(sample):
-                self._overwriting_copies.append(copy)
-            elif sample and sample.matches(copy.start):
-                yield copy
-
-    def _sample_loaded_memory(self, name: str) -> Sample | None:
-        """Listing the model's tensors during a step could be a collective call."""
-        tensor = self._weak_tensors.get(name)
-        return tensor.take_sample() if tensor else None
-
-    def _find_stale_copies(self, optimizer: Any) -> Iterator[StaleCopy]:
-        """Yields the optimizer's tensors that have missed the load, and links those that have not."""
-        replaced, skipped = {}, defaultdict(list)
-        for name, previous in self._previous.items():
-            is_identifiable = len(previous.values) >= MIN_MASTER_VALUE_COUNT
-            if is_identifiable and not previous.matches(self._loaded.get(name, previous)):
-                replaced[name] = previous
-            else:
-                skipped[previous.element_count].append(previous)
-        parameters = [parameter for group in optimizer.param_groups for parameter in group["params"]]
-        # PyTorch's optimizers keep no master weights in their state, and ASGD's has a copy of each result.
-        is_builtin = type(optimizer).__module__.startswith("torch.optim.")
-        states = [] if is_builtin else select_evenly(list(optimizer.state.values()))
-        for tensor in chain(
-            select_evenly([item for item in parameters if identify_storage(item) not in self._storages]),
-            *(state.values() for state in states if isinstance(state, Mapping)),
-        ):
-            for offset, name in self._previous_links.get(id(tensor), ()):
-                sample = sample_tensor(tensor, offset)
-                if sample and not sample.matches(self._loaded.get(name, sample)):
-                    yield StaleCopy(name, type(optimizer).__name__, tensor, offset, sample)
-            for offset, sample in sample_segments(tensor, skipped):
-                if len(sample.values) < MIN_MASTER_VALUE_COUNT:
+        for parameter in select_evenly(other_parameters):
+            for offset, name in self._locate_copies(parameter, replaced):
+                if (sample := sample_tensor(parameter, offset)) is None or name not in self._loaded:
                     continue
-                for name, previous in replaced.items():
-                    if sample.matches(previous) and not sample.matches(self._loaded[name]):
-                        yield StaleCopy(name, type(optimizer).__name__, tensor, offset, sample)
-                if links := self._find_links(offset, sample):
-                    self._links.setdefault(id(tensor), []).extend(links)
+                if sample.matches(self._loaded[name]):
+                    self._has_refreshed_copy |= name in replaced
+                    self._links.setdefault(id(parameter), []).append((offset, name))
+                    loaded.append((parameter, offset, name))
+                else:
+                    self._stale_copies.append(
+                        StaleCopy(name, type(optimizer).__name__, parameter, offset, sample)
+                    )
+        # ASGD's state has an average of the weights, which no step reads.
+        if not isinstance(optimizer, sys.modules["torch"].optim.ASGD):
+            self._stale_states += self._find_stale_states(optimizer, loaded, replaced)
 
-    def _find_links(self, offset: int, sample: Sample) -> list[tuple[int, str]]:
-        """Returns `offset` with the name of each loaded tensor that `sample` identifies."""
-        if sample.is_constant():
+    def _locate_copies(self, tensor: Any, replaced: Mapping[str, Sample]) -> list[tuple[int, str]]:
+        """Returns the offsets and names of the model's tensors in `tensor`, from before or after the load."""
+        if (start := sample_tensor(tensor)) is None or len(start.values) < MIN_MASTER_VALUE_COUNT:
             return []
+        loaded = {
+            name: item for name, item in self._loaded.items() if len(item.values) >= MIN_MASTER_VALUE_COUNT
+        }
+        candidates = chain(replaced.items(), () if start.is_constant() else loaded.items())
+        copies = [(0, name) for name, sample in candidates if start.matches(sample)]
+        copies += self._previous_links.get(id(tensor), ())
+        if tensor.ndim == 1 and not any(name in replaced for _, name in copies):
+            names = [name for name in replaced or loaded if loaded[name].element_count < start.element_count]
+            for name in select_evenly(names, MAX_SEARCHED_TENSOR_COUNT):
+                samples = (
+                    item for item in (loaded[name], replaced.get(name)) if item and not item.is_constant()
+                )
+                if offset := next(filter(None, (search_buffer(tensor, item) for item in samples)), None):
+                    copies.append((offset, name))
+        return list(dict.fromkeys(copies))
+
+    def _find_stale_states(
+        self, optimizer: Any, parameters: list[tuple[Any, int, str]], replaced: Mapping[str, Sample]
+    ) -> list[tuple[str, str]]:
+        """Finds each key whose state resembles the weights before the load, for most of `parameters`."""
+        votes: Counter[Any] = Counter()
+        name_by_key: dict[Any, str] = {}
+        for parameter, offset, name in parameters:
+            state, current = optimizer.state.get(parameter), sample_tensor(parameter, offset)
+            if name not in replaced or replaced[name].is_constant() or not isinstance(state, Mapping):
+                continue
+            for key, tensor in state.items():
+                sample = sample_tensor(tensor, offset)
+                if current and sample and len(sample.values) >= MIN_MASTER_VALUE_COUNT:
+                    is_refreshed = sample.matches(self._loaded[name]) or sample.matches(current)
+                    is_stale = not is_refreshed and sample.resembles(replaced[name])
+                    votes[key] += len(sample.values) if is_stale else -len(sample.values)
+                    if is_stale:
+                        name_by_key.setdefault(key, name)
         return [
-            (offset, name)
-            for name, loaded in self._loaded.items()
-            if sample.matches(loaded) and len(loaded.values) >= MIN_MASTER_VALUE_COUNT
+            (name_by_key[key], f"state {key!r} of the optimizer {type(optimizer).__name__}") for key in +votes
         ]
 
     def check_master_weights(self, tensors: Mapping[str, Any]) -> None:
-        """Fails if a tensor got the values that an optimizer trained from those before the load."""
+        """Fails if an optimizer has trained a tensor with a copy of its values from before the load."""
         self._has_trained = True
-        copies = (
-            copy for copy in self._stale_copies if copy.has_overwritten(sample_tensor(tensors.get(copy.name)))
-        )
-        if copy := next(chain(self._overwriting_copies, copies), None):
-            raise build_argument_error(
-                f"tensor {copy.name!r} was not trained from the loaded round: it got the values of a copy, "
-                f"such as master weights, that the optimizer {copy.optimizer_name} kept from before the "
-                "load; at the start of each iteration, load the model's values into that copy or create "
-                "the optimizer again"
-            )
+        for name, state in self._stale_states:
+            raise build_stale_error(name, f"the {state} is a copy of the weights from before the load")
+        for copy in self._stale_copies:
+            tensor = tensors.get(copy.name)
+            sample, trained = sample_tensor(tensor), sample_tensor(copy.tensor, copy.offset)
+            if sample is None or trained is None or trained.matches(copy.start):
+                continue
+            # A personal copy is trained beside the loaded values, and master weights instead of them.
+            is_loaded_trained = self._has_refreshed_copy or identify_storage(tensor) in self._stepped_storages
+            is_near = sample.compute_distance(trained) < sample.compute_distance(self._loaded[copy.name])
+            if sample.matches(trained) or (is_near and not is_loaded_trained):
+                cause = (
+                    f"the optimizer {copy.optimizer_name} trained a copy of it from before the load, such as "
+                    "master weights"
+                )
+                raise build_stale_error(copy.name, cause)
 
     def check_captured_tensors(self, tensors: Mapping[str, Any]) -> None:
         """Fails if a tensor is unchanged and in no module, while a module has trained its counterpart."""
