@@ -21,4 +21,5 @@ nodes. It took the evaluated arrays for the result if a wrapper did both. The ru
 A wrapper may call neither the strategy's `start` nor its `aggregate_evaluate`. The strategy then publishes as [the grid returns the last reply](N285-wrapper-without-evaluation.md)
 (`test_result_is_the_latest_round_if_a_wrapper_aggregates_its_evaluation_itself`).
 
-**Still open.** Such a wrapper whose last evaluation ends without the reply of a node. The strategy gets no later call.
+If a node never replies, no such poll occurs. The patch of `Strategy.start` that observed `should_stop` therefore observes every return of `start` instead, and the strategy then publishes
+the run's result (`test_result_is_published_if_a_node_never_replies_to_an_evaluation_of_a_wrapper` in python/tests/test_flower_evaluation.py).

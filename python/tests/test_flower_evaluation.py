@@ -97,3 +97,21 @@ def test_result_is_published_if_a_wrapper_stops_early_without_an_evaluation(clus
     )
     strategy.start(ReadingGrid(cluster), arrays, 2, should_stop=lambda *_arguments: True)
     assert fetch_latest_value(cluster) == 2
+
+
+def test_result_is_published_if_a_node_never_replies_to_an_evaluation_of_a_wrapper(cluster):  # noqa: F811
+    class OwnEvaluation:
+        def configure_evaluate(self, server_round, arrays, config, grid):
+            return super().configure_evaluate(server_round, shift_record(arrays, 5), config, grid)
+
+        def aggregate_evaluate(self, *_arguments):
+            return None
+
+    class LossyGrid(ReadingGrid):
+        def pull_messages(self, message_ids):
+            is_evaluation = self.replies[0].metadata.message_type == "evaluate"
+            return [] if is_evaluation else super().pull_messages(message_ids)
+
+    strategy = build_wrapper(OwnEvaluation, DelegatingStrategy, cluster, fraction_evaluate=1.0)
+    strategy.start(LossyGrid(cluster), build_record(build_ones("student")), 1, timeout=3)
+    assert fetch_latest_value(cluster) == 2

@@ -33,7 +33,12 @@ from shardfold.flower._records import (
     read_stored_names,
     view_record,
 )
-from shardfold.flower._wrappers import RunSettings, StopObserver, inspect_callers, install_stop_observer
+from shardfold.flower._wrappers import (
+    RunSettings,
+    inspect_callers,
+    install_end_observer,
+    register_end_callback,
+)
 from shardfold.optimizer import Optimizer
 from shardfold.views import ModelDescription, RoundView
 
@@ -85,7 +90,7 @@ class ShardfoldFedAvg(FedAvg):
         **options: Any,
     ) -> None:
         super().__init__(*arguments, **options)
-        install_stop_observer()
+        install_end_observer()
         self.operator = Operator(profile)
         # For the calls of a run that has reached the cluster.
         self._waiting_operator = Operator(profile, connect_timeout=OUTAGE_TIMEOUT)
@@ -352,8 +357,8 @@ class ShardfoldFedAvg(FedAvg):
         self._finish_round(arrays)
         run = inspect_callers()
         self._wrapper_grid = None if run.adds_noise or run.outer_strategy in (None, self) else grid
-        if self._wrapper_grid is not None and isinstance(run.should_stop, StopObserver):
-            run.should_stop.callbacks.append(self._finish_run)
+        if self._wrapper_grid is not None:
+            register_end_callback(self._finish_run)
         if run.adds_noise and not self.fetch_results:
             raise build_argument_error("fetch_results=False leaves the wrapper no mean to add noise to")
         self._adds_noise = run.adds_noise

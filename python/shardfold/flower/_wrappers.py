@@ -7,6 +7,7 @@ import functools
 import inspect
 import traceback
 from collections.abc import Callable
+from contextvars import ContextVar
 from typing import Any, NamedTuple
 
 from flwr.app import ArrayRecord
@@ -25,36 +26,35 @@ CLIENT_SIDE_CLIPPING = (
 )
 
 
-class StopObserver:
-    """Replaces the `should_stop` of one `start`, which calls no method of its strategy after that."""
-
-    def __init__(self, should_stop: Callable[[int, strategy.Result], bool]) -> None:
-        self._should_stop = should_stop
-        self.callbacks: list[Callable[[strategy.Result], None]] = []
-        """These are called if the current round ends the run, and are discarded otherwise."""
-
-    def __call__(self, server_round: int, result: strategy.Result) -> bool:
-        callbacks, self.callbacks = self.callbacks, []
-        if not self._should_stop(server_round, result):
-            return False
-        for callback in callbacks:
-            callback(result)
-        return True
+EndCallback = Callable[[strategy.Result], None]
+# The functions to call with the result of the innermost `start`.
+_end_callbacks: ContextVar[list[EndCallback]] = ContextVar("end_callbacks")
 
 
 @functools.cache
-def install_stop_observer() -> None:
+def install_end_observer() -> None:
     """Patches Flower's `Strategy.start`, because a strategy has no reference to its wrappers."""
     start = strategy.Strategy.start
 
     @functools.wraps(start)
     def start_with_observer(*arguments: Any, **options: Any) -> strategy.Result:
-        call = inspect.signature(start).bind(*arguments, **options)
-        if (should_stop := call.arguments.get("should_stop")) is not None:
-            call.arguments["should_stop"] = StopObserver(should_stop)
-        return start(*call.args, **call.kwargs)
+        callbacks: list[EndCallback] = []
+        token = _end_callbacks.set(callbacks)
+        try:
+            result = start(*arguments, **options)
+        finally:
+            _end_callbacks.reset(token)
+        for callback in callbacks:
+            callback(result)
+        return result
 
     strategy.Strategy.start = start_with_observer  # type: ignore[method-assign]
+
+
+def register_end_callback(callback: EndCallback) -> None:
+    """Calls `callback` once, when the `start` that is running returns."""
+    if callback not in (callbacks := _end_callbacks.get([])):
+        callbacks.append(callback)
 
 
 class RunSettings(NamedTuple):
@@ -70,8 +70,6 @@ class RunSettings(NamedTuple):
     """False if that is unknown."""
     is_in_method: bool = False
     """Whether that `start` is in a method of its strategy, and not exchanging the messages of one."""
-    should_stop: object = None
-    """The `should_stop` of that `start`."""
 
 
 def inspect_callers() -> RunSettings:
@@ -94,7 +92,7 @@ def inspect_callers() -> RunSettings:
         return RunSettings(DEFAULT_TIMEOUT_SECONDS, adds_noise, None, None, False)
     is_last_round = start_locals.get("current_round") == start_locals["num_rounds"]
     outer_strategy, arrays = start_locals["self"], start_locals.get("arrays")
-    is_in_method, should_stop = callee_name != "send_and_receive", start_locals.get("should_stop")
+    is_in_method = callee_name != "send_and_receive"
     return RunSettings(
-        start_locals["timeout"], adds_noise, outer_strategy, arrays, is_last_round, is_in_method, should_stop
+        start_locals["timeout"], adds_noise, outer_strategy, arrays, is_last_round, is_in_method
     )
