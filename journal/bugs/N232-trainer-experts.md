@@ -17,4 +17,4 @@ The other 43 rename further tensors, each in its own way, so a table of them was
 
 **Test.** `test_trainer_resumes_and_submits_a_mixture_of_experts` and the three tests after it in python/tests/test_libraries.py, with the real Trainer.
 
-**Open.** [N233](N233-trainer-renamed-tensors.md) covers architectures that only rename tensors.
+[N233](N233-trainer-renamed-tensors.md) covers architectures that only rename tensors.

@@ -1,4 +1,4 @@
-# N233: Trainer resumes without the tensors that transformers renames (open)
+# N233: Trainer resumed without the tensors that transformers renames
 
 **Found by** a review of [N232](N232-trainer-experts.md)'s fix, by a model.
 
@@ -6,6 +6,12 @@
 
 **Cause.** Trainer's resume skips the conversion of `from_pretrained`. It does so for its own checkpoints too, without shardfold.
 
-**Why it is open.** The checkpoint and the result have the same names, and no file records the live ones. A cluster that is created with `save_original_format=False`, as docs/files.md says, is not affected.
+**Fix.** `fetch` refuses to write saved names into a checkpoint of Trainer, as it does separate experts that it cannot fuse. The checkpoint and the result have the same names, and no file records the live ones,
+so a table decides. `scripts/list-saved-names` builds each affected class of transformers on the meta device, and prints for each `model_type` a run of name components that its files have and none of its state dicts.
 
-**Test.** The expected failure `test_trainer_resumes_from_a_model_with_the_saved_names` in python/tests/test_libraries.py.
+**Rejected.** Porting the library's conversions: they are 1,665 rules with lookahead patterns and scopes, and a refusal needs only one witness. Refusing by `model_type` alone would refuse the live names, which are the remedy.
+
+**Limits.** The table has the default configurations of one release. An architecture that a later release renames passes until the table is generated again, as does one that is renamed only in a part that replaces the default.
+A site with an earlier 5.x release, which does not yet rename its architecture, is refused too, and fetches into another directory.
+
+**Test.** `test_saved_names_are_not_fetched_into_a_trainer_checkpoint` in python/tests/test_libraries.py, with the real Trainer.

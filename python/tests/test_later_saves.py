@@ -1,8 +1,10 @@
 """`submit DIR` beside real saves of PyTorch."""
 
+import functools
 import os
 import pickle
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed.checkpoint as checkpoint
@@ -131,13 +133,28 @@ def test_later_pickle_is_refused_under_any_name(tmp_path, name, options):
         assert client.submit(tmp_path / "model.safetensors", round)["round"] == round
 
 
-@pytest.mark.xfail(reason="N289: only the size decides", raises=pytest.fail.Exception, strict=True)
-def test_later_save_of_one_small_tensor_is_refused(tmp_path):
-    weights = build_module("actor").state_dict()
-    save_file(weights, tmp_path / "model.safetensors")
+def test_later_save_of_a_small_part_of_the_model_is_refused(tmp_path):
+    model = build_module("actor")
+    save_file(model.state_dict(), tmp_path / "model.safetensors")
     os.utime(tmp_path / "model.safetensors", (1, 1))
-    save_archive({"actor.0.bias": weights["actor.0.bias"] + 1}, tmp_path, "head")
-    with shardfold.LocalCluster(weights, [1], coordinators=1, aggregators=2) as cluster:
-        round = cluster.connect_operator().open_round(min_sites=1)["round"]
-        with pytest.raises(shardfold.InvalidInputError, match=r"head\.pt is newer"):
-            cluster.connect_site(1).submit(tmp_path, round)
+    head = model["actor"][0]
+    writers = {
+        "head.pt": torch.save,
+        "head.pth": functools.partial(torch.save, _use_new_zipfile_serialization=False),
+        "head.pkl": lambda state, path: path.write_bytes(pickle.dumps(state)),
+        "head.safetensors": save_file,
+        "head.npz": lambda state, path: np.savez_compressed(path, **state),
+    }
+    with shardfold.LocalCluster(model.state_dict(), [1], coordinators=1, aggregators=2) as cluster:
+        client, round = cluster.connect_site(1), cluster.connect_operator().open_round(min_sites=1)["round"]
+        torch.save(head, tmp_path / "module.pt")
+        with pytest.raises(shardfold.InvalidInputError, match=r"module\.pt is newer"):
+            client.submit(tmp_path, round)
+        (tmp_path / "module.pt").unlink()
+        for name, write_state in writers.items():
+            for state in [{"actor.0.bias": head.bias.detach()}, head.state_dict()]:
+                write_state(state, tmp_path / name)
+                with pytest.raises(shardfold.InvalidInputError, match=f"{name} is newer"):
+                    client.submit(tmp_path, round)
+            write_state({"losses": torch.ones(100), "class_weight": torch.ones(3)}, tmp_path / name)
+        assert client.submit(tmp_path, round)["round"] == round

@@ -275,14 +275,19 @@ def test_advice_for_a_published_file_with_extra_buffers_works(tmp_path):
         assert cluster.connect_operator().publish(model.state_dict())["is_committed"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N233: Trainer skips renamed tensors as it resumes"
-)
-def test_trainer_resumes_from_a_model_with_the_saved_names(tmp_path):
-    base, earlier, model = (build_transformer("granitemoe", num_local_experts=2) for _ in range(3))
-    base.save_pretrained(tmp_path / "base")
+@pytest.mark.parametrize("model_type", ["granitemoe", "gpt_neox"])
+def test_saved_names_are_not_fetched_into_a_trainer_checkpoint(tmp_path, model_type):
+    base, earlier, model = (build_transformer(model_type, num_local_experts=2) for _ in range(3))
+    base.save_pretrained(tmp_path / "saved")
+    base.save_pretrained(tmp_path / "live", save_original_format=False)
     run_trainer(earlier, tmp_path / "site", 1)
-    with start_cluster(tmp_path / "base") as cluster:
-        cluster.connect_operator().publish(tmp_path / "base")
-        cluster.connect_site(1).fetch(tmp_path / "site/checkpoint-1")
+    with start_cluster(tmp_path / "saved") as cluster:
+        operator, client = cluster.connect_operator(), cluster.connect_site(1)
+        operator.publish(tmp_path / "saved")
+        with pytest.raises(shardfold.InvalidInputError, match=r"Trainer would resume.*from_pretrained"):
+            client.fetch(tmp_path / "site/checkpoint-1")
+        client.fetch(tmp_path / "other")
+        operator.publish(tmp_path / "live", new_layout=True)
+        (tmp_path / "site/checkpoint-1/model.safetensors").unlink()
+        client.fetch(tmp_path / "site/checkpoint-1")
     assert_same_tensors(run_trainer(model, tmp_path / "site", 2), copy_weights(base))

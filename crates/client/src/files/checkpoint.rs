@@ -5,6 +5,7 @@
 
 mod later_saves;
 mod resumption;
+mod tensor_names;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;

@@ -1,6 +1,7 @@
 //! Refuses a directory in which a save that is later than the checkpoint may have the trained tensors.
 //!
-//! Names, sizes and modification times decide. No content can prove that a file is not the trained model.
+//! No content can prove that a file is not the trained model, so file names, sizes and modification times decide. The
+//! names of its tensors can only add a small file to those that are refused.
 
 use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::fs::{DirEntry, Metadata};
@@ -11,9 +12,10 @@ use std::time::{Duration, SystemTime};
 
 use shardfold_core::error::Result;
 
+use super::tensor_names::LeafNames;
 use super::{Checkpoint, CheckpointDirectory, DIFFUSERS_STEM, PEFT_STEM, RANK_FILES_STEM, TRANSFORMERS_STEM};
 use crate::files::build_file_error;
-use crate::files::tensor_set::get_extension;
+use crate::files::tensor_set::{get_extension, read_tensor_entries};
 
 /// Newer files are comparable if the checkpoint has at most this many times their total size. A 4-bit save of F32 has 8.
 const MAX_SIZE_RATIO: u64 = 10;
@@ -50,6 +52,8 @@ struct Search<'a> {
     checkpoint_bytes: u64,
     newer_bytes: u64,
     largest_newer_file: (u64, PathBuf),
+    /// The newer files, while their total size is not comparable.
+    small_paths: Vec<PathBuf>,
     entry_count: usize,
     unvisited_directories: VecDeque<PathBuf>,
     visited_inodes: HashSet<(u64, u64)>,
@@ -59,7 +63,8 @@ impl CheckpointDirectory {
     /// Fails if newer files of a comparable size are in the directory or below it, or if the search reaches its limit.
     pub fn check_later_saves(&self) -> Result<()> {
         let Ok(checkpoint) = self.select_checkpoint() else { return Ok(()) };
-        let statuses = self.read_statuses(checkpoint);
+        let paths = self.list_paths(checkpoint);
+        let statuses: Vec<_> = paths.iter().filter_map(|path| path.metadata().ok()).collect();
         let Some(saved_at) = statuses.iter().filter_map(|status| status.modified().ok()).max() else { return Ok(()) };
         let entry_name = checkpoint.get_entry_name().filter(|_| checkpoint.stem != RANK_FILES_STEM);
         let mut search = Search {
@@ -69,6 +74,7 @@ impl CheckpointDirectory {
             checkpoint_bytes: statuses.iter().map(Metadata::len).sum(),
             newer_bytes: 0,
             largest_newer_file: Default::default(),
+            small_paths: Vec::new(),
             entry_count: 0,
             unvisited_directories: VecDeque::from([self.path.clone()]),
             visited_inodes: HashSet::new(),
@@ -76,15 +82,15 @@ impl CheckpointDirectory {
         while let Some(directory) = search.unvisited_directories.pop_front() {
             search.check_directory(&directory)?;
         }
-        Ok(())
+        search.check_small_files(&paths)
     }
 
     /// A shard that the index does not list belongs to another save.
-    fn read_statuses(&self, checkpoint: &Checkpoint) -> Vec<Metadata> {
+    fn list_paths(&self, checkpoint: &Checkpoint) -> Vec<PathBuf> {
         let rank_names = checkpoint.shard_names.iter().filter(|_| checkpoint.stem == RANK_FILES_STEM);
         let names = checkpoint.index_name.iter().chain(&checkpoint.single_name).chain(checkpoint.weight_map.values());
         let names: BTreeSet<_> = names.chain(rank_names).collect();
-        names.into_iter().filter_map(|name| self.path.join(name).metadata().ok()).collect()
+        names.into_iter().map(|name| self.path.join(name)).collect()
     }
 }
 
@@ -132,6 +138,7 @@ impl Search<'_> {
             return self.refuse_newer_file(&path);
         }
         self.newer_bytes += status.len();
+        self.small_paths.push(path.clone());
         if status.len() > self.largest_newer_file.0 {
             self.largest_newer_file = (status.len(), path);
         }
@@ -139,6 +146,18 @@ impl Search<'_> {
             return self.refuse_newer_file(&self.largest_newer_file.1);
         }
         Ok(())
+    }
+
+    /// Fails if a small file names a tensor like one of the checkpoint's, as a save of its head does.
+    fn check_small_files(&self, checkpoint_paths: &[PathBuf]) -> Result<()> {
+        if self.small_paths.is_empty() {
+            return Ok(());
+        }
+        let entries = checkpoint_paths.iter().filter_map(|path| read_tensor_entries(path).ok().flatten()).flatten();
+        let names = LeafNames::new(entries.map(|entry| entry.name));
+        let may_have_names =
+            |path: &&PathBuf| names.are_in_file(path).unwrap_or_else(|error| error.kind() != io::ErrorKind::NotFound);
+        self.small_paths.iter().find(may_have_names).map_or(Ok(()), |path| self.refuse_newer_file(path))
     }
 
     /// The files of one download from the Hugging Face Hub finish in any order. Its cache then links each to `blobs`, and
