@@ -19,7 +19,11 @@ is unchanged and clusters of earlier releases are covered. The cost is that the 
 
 The manifest cannot answer two cases: a slice whose counters changed, and a float32 result that the site rounds to BF16. Ignoring slices with copied lanes would
 refuse a site that trains only those slices. So `fetch` hashes the averaged lanes of exactly those slices as they arrive, and keeps the digests in the cache directory.
-A missing or wrong record can only let an update pass.
+Without that record, `submit` downloads those slices, but only if no other slice differs, and only until one does. It starts with the last slice and spreads the next ones, so a trained model costs one slice, and a trained head few.
+
+Earlier commits need their manifests. Reading each at every `submit` would multiply the leader's load, and retention soon deletes the initial model. So the record keeps the last six results that the site has fetched or compared with,
+among them always the earliest published model. Only a site's first `submit` on a machine reads other manifests, at most three. One hash of a slice serves all results, and the hashing ends when each has differed.
+An earlier result of this site alone is not refused, because deterministic training repeats it after a rollback.
 
 A delta is compared only with zero. A delta that equals its base is a correct step from 1 to 2.
 
@@ -32,9 +36,9 @@ The client now asks for the previous number, and then the list of rounds.
 ## Differenced copied tensors
 
 Zeros alone are no evidence: `token_type_ids` is zero, and counters are reset. A list of names such as `position_ids` would miss masks and indexes. So the base decides, and
-only a delta with a copied tensor of zeros downloads it, up to 16 MiB or two slices. The first version read only the slice in which a tensor starts, and so
-accepted `[0, 1, 2, 3]` in a model with slices of one byte. A differenced counter cannot be told from a reset one, and is accepted.
-An intended reset of a whole vector looks the same as a difference, so `--allow-unchanged` allows it, except in an update that is zero throughout.
+only a delta with a counter or a copied tensor of zeros downloads it, up to 16 MiB or two slices. The first version read only the slice in which a tensor starts, and so
+accepted `[0, 1, 2, 3]` in a model with slices of one byte. An intended reset of a counter or a vector looks the same as a difference, so `--allow-unchanged` allows it,
+except for a vector in an update that is zero throughout.
 
 ## Quantized codes
 

@@ -1,5 +1,7 @@
 """Updates that were not trained, and copied tensors that were differenced."""
 
+import shutil
+
 import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
@@ -112,10 +114,53 @@ def test_rounding_of_a_resumed_float32_download_is_refused(publish_model, save_m
     expect_unchanged(submit_alone(cluster, save_model(load_as_bfloat16(path))))
 
 
-def test_changed_counters_are_no_training(publish_model, save_model):
+@pytest.mark.parametrize("fetching_site", [1, 2])
+def test_changed_counters_are_no_training(publish_model, save_model, fetching_site):
     cluster = publish_model(build_model(0))
-    model = load_file(cluster.fetch_round(1, ".safetensors", site=1))
+    model = load_file(cluster.fetch_round(1, ".safetensors", site=fetching_site))
     expect_unchanged(submit_alone(cluster, save_model({**model, "d_step_count": np.array(8)})))
+
+
+@pytest.mark.parametrize("name", ["a_weight", "c_weight", "e_bias"])
+def test_float32_result_is_compared_without_a_fetch(publish_model, save_model, tmp_path, name):
+    cluster = publish_model(build_model(0, BFLOAT16), output_dtype="f32", slices=7)
+    mean = cluster.run_round({site: save_model(build_model(site, BFLOAT16)) for site in (1, 2)})
+    model = load_as_bfloat16(cluster.fetch_round(mean, ".safetensors"))
+    expect_unchanged(submit_alone(cluster, save_model(model)), f"round {mean}")
+    shutil.rmtree(tmp_path / "cache")
+    model[name].view(np.uint16)[-1] ^= 1
+    submit_alone(cluster, save_model(model)).expect_success()
+
+
+def test_earlier_commits_are_refused_at_a_new_site(publish_model, save_model):
+    cluster = publish_model(build_model(0))
+    means = [
+        cluster.run_round({site: save_model(build_model(site + seed)) for site in (2, 3)})
+        for seed in range(4)
+    ]
+    expect_unchanged(submit_alone(cluster, save_model(build_model(0))), "round 1")
+    expect_unchanged(
+        submit_alone(cluster, cluster.fetch_round(means[-2], ".safetensors")), f"round {means[-2]}"
+    )
+
+
+def test_deleted_commits_that_the_site_has_seen_are_refused(publish_model, save_model):
+    cluster = publish_model(build_model(0))
+    means = [
+        cluster.run_round({site: save_model(build_model(site + seed)) for site in (1, 2)})
+        for seed in range(8)
+    ]
+    path = cluster.fetch_round(means[-3], ".safetensors")
+    for round_number in (1, means[-3]):
+        cluster.run_command("round", "delete", round_number).expect_success()
+    expect_unchanged(submit_alone(cluster, save_model(build_model(0))), "round 1")
+    expect_unchanged(submit_alone(cluster, path), f"round {means[-3]}")
+
+
+def test_site_may_repeat_an_earlier_result_of_its_own(publish_model, save_model):
+    cluster = publish_model(build_model(0))
+    for seed in (1, 2, 1):
+        submit_alone(cluster, save_model(build_model(seed))).expect_success()
 
 
 def test_frozen_values_are_no_training(publish_model, save_model):
@@ -179,6 +224,21 @@ def test_differenced_copied_tensor_is_refused(publish_model, save_model, is_stal
     expect_unchanged(submit_alone(cluster, save_model(build_delta(0)), options, base=1))
 
 
+@pytest.mark.parametrize("slices", [4, 64])
+def test_counter_below_its_base_is_refused(publish_model, save_model, slices):
+    base = {"is_set": np.array(True), "step_count": np.array(300), "weight": np.ones(80, np.float32)}
+    cluster, options = publish_model(base, slices=slices), {**SUM_OF_DELTAS, "base": 1}
+
+    def submit_count(count):
+        path = save_model({**base, "is_set": np.array(False), "step_count": np.array(count)})
+        return submit_alone(cluster, path, options, base=1)
+
+    submit_count(0).expect_error(EXIT_USAGE, '"step_count" is all zeros', "--allow-unchanged")
+    submit_count(299).expect_error(EXIT_USAGE, '"step_count" is 299, but is 300', "--allow-unchanged")
+    submit_count(300).expect_success()
+    submit_count(513).expect_success()
+
+
 def test_differenced_tensor_whose_first_slices_are_zero_is_refused(publish_model, save_model):
     base = {"position_ids": np.arange(4), "weight": np.ones(8, np.float32)}
     cluster, path = (
@@ -192,8 +252,10 @@ def test_differenced_tensor_whose_first_slices_are_zero_is_refused(publish_model
 
 def test_correct_zeros_in_copied_tensors_are_accepted(publish_model, save_model):
     cluster, options = publish_model(build_delta(8)), {**SUM_OF_DELTAS, "base": 1}
-    # `token_type_ids` is zero in the base too, and the counter was reset.
-    receipt = submit_alone(cluster, save_model(build_delta(0.25, step_count=np.array(0))), options, base=1)
+    # `token_type_ids` is zero in the base too.
+    submit_alone(cluster, save_model(build_delta(0.25)), options, base=1).expect_success()
+    reset = save_model(build_delta(0.25, step_count=np.array(0)))
+    receipt = submit_alone(cluster, reset, options, base=1, allow_unchanged=True)
     result = load_file(cluster.fetch_round(receipt.expect_success()["round"], ".safetensors"))
     assert_same_tensors(result, build_delta(8.25, step_count=np.array(0)))
     cleared = save_model(build_delta(0.25, position_ids=0 * POSITION_IDS))

@@ -4,14 +4,12 @@
 
 **Cause.** Nothing compared an update with its base.
 
-**Fix.** `submit` refuses weights that equal the base and a delta of zeros. [The journal entry](../unchanged-updates.md) has the options and the cost.
+**Fix.** `submit` refuses weights that equal the base or an earlier commit, and a delta of zeros. [The journal entry](../unchanged-updates.md) has the options and the cost.
 
 **Tests.** tests/test_unchanged_updates.py, and `test_unchanged_...` in python/tests/test_ranks.py and python/tests/test_flower_strategy.py.
 
-**Open.** Without a `fetch` of the base by the same user on the same machine, an update passes if its counters changed, or if the base is a widened result. Only the last fetch of a site
-is recorded. An update that equals an older commit passes too, such as the initial model in the second round of sites. tests/known_issues/test_untrained_updates.py has the expected failures.
+The first fix compared only with the base, and needed the site's own `fetch` of it if counters had changed or the result was widened. The site now keeps the digests of the results that it has seen,
+and downloads the slices that no digest decides.
 
-| Not built | Why |
-|---|---|
-| Download the slices that have no digest, until one differs | A correct site that trains only the last layers would download most of the model again |
-| Compare with every kept commit | It costs a manifest for each, and retention soon deletes the initial model |
+**What no rule can tell apart.** A model of which neither the site nor the cluster has a digest is like any trained one: a commit that was deleted before the site first saw it. The site keeps six results, so others pass too.
+A published model's offer outlasts its deletion, but sites may not read it, and it covers the counters.

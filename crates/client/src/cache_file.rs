@@ -1,4 +1,6 @@
-//! A small JSON file in the user's cache directory. Losing it costs only time.
+//! A small JSON file in the user's cache directory. Losing it costs only time, or a check for a site's mistakes.
+
+pub(crate) mod known_results;
 
 use std::fs::{File, Permissions};
 use std::io::{self, Write};

@@ -1,35 +1,22 @@
 //! Records a digest of the averaged values of the fetched slices that `submit` cannot compare with the manifest.
 //!
 //! Those are the slices with copied lanes, whose counters can change without training, and those that
-//! `--output-dtype f32` has widened. The record is in the user's cache directory.
+//! `--output-dtype f32` has widened.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use shardfold_core::digest::Digest;
-use shardfold_core::error::Result;
+use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
-use shardfold_core::ids::SliceIndex;
+use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::LaneType;
-use shardfold_core::protocol::view::Download;
+use shardfold_core::protocol::control::RoundSelector;
 
 use super::RoundResult;
-use crate::cache_file::CacheFile;
+use crate::cache_file::known_results::{KnownResult, KnownResults, ValueDigests};
 use crate::client::Client;
-use crate::parallel::run_blocking;
 use crate::slice_hasher::{HashKind, SliceHasher, find_partition_point};
 use crate::source::RangeSink;
-
-/// The `HashKind::ResultValues` of slices.
-pub(crate) type ValueDigests = BTreeMap<SliceIndex, Digest>;
-
-#[derive(Serialize, Deserialize)]
-struct Record {
-    result_id: Digest,
-    digests: ValueDigests,
-}
 
 /// Passes each range to `sink`, and then to `hasher`.
 struct HashingSink {
@@ -60,12 +47,6 @@ fn needs_value_digest(geometry: &Geometry, slice: SliceIndex) -> bool {
         && runs.any(|run| run.lane_type == LaneType::Byte || run.lane_type != run.output_type)
 }
 
-/// Identifies the bytes of a result, which a rollback commits again under another number.
-fn compute_result_id(download: &Download) -> Digest {
-    let digests = download.slices.iter().map(|slice| &slice.digest).chain([&download.layout_id]);
-    Digest::hash_parts(&digests.map(|digest| &digest.0[..]).collect::<Vec<_>>())
-}
-
 impl RangeSink for HashingSink {
     fn write_range(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.sink.write_range(offset, bytes)?;
@@ -93,11 +74,6 @@ impl RangeSink for ValueHasher {
 }
 
 impl Client {
-    /// Each rank fetches and checks the same slices, and has its own record.
-    fn locate_value_record(&self) -> Option<CacheFile> {
-        CacheFile::locate(self.profile_id, &format!("values-{}.json", self.get_rank()))
-    }
-
     /// Runs `download`, which writes `result` to its first sink, and records the digests if it succeeds. Its second sink
     /// takes the slices that `sink` has from an interrupted download.
     pub(super) async fn record_value_digests<Work: Future<Output = Result<()>>>(
@@ -108,22 +84,39 @@ impl Client {
     ) -> Result<()> {
         let geometry = build_base_geometry(&result.model.vector, result.download.kind);
         let slices: Vec<_> = geometry.iterate_slices().filter(|&slice| needs_value_digest(&geometry, slice)).collect();
-        let file = self.locate_value_record().filter(|_| !slices.is_empty() && !self.get_identity().is_operator());
-        let Some(file) = file else { return download(sink, None).await };
-        let hasher = Arc::new(ValueHasher { hasher: SliceHasher::new(geometry), slices, digests: Mutex::default() });
-        download(Arc::new(HashingSink { sink, hasher: hasher.clone() }), Some(hasher.clone())).await?;
-        let digests = std::mem::take(&mut *hasher.digests.lock());
-        let record = Record { result_id: compute_result_id(&result.download), digests };
-        if let Err(error) = run_blocking(move || Ok(file.store_value(&record))).await? {
-            tracing::debug!("cannot record the value digests of round {}: {error}", result.round);
+        if self.get_identity().is_operator() {
+            return download(sink, None).await;
         }
-        Ok(())
+        let hasher = Arc::new(ValueHasher { hasher: SliceHasher::new(geometry), slices, digests: Mutex::default() });
+        match hasher.slices.is_empty() {
+            true => download(sink, None).await?,
+            false => download(Arc::new(HashingSink { sink, hasher: hasher.clone() }), Some(hasher.clone())).await?,
+        }
+        self.store_value_digests(result, &hasher).await.map(drop)
     }
 
-    /// Returns no digest unless `download` is the last result that this identity has fetched on this machine.
-    pub(crate) async fn load_value_digests(&self, download: &Download) -> Result<ValueDigests> {
-        let (file, result_id) = (self.locate_value_record(), compute_result_id(download));
-        let record: Option<Record> = run_blocking(move || Ok(file.and_then(|file| file.load_value()))).await?;
-        Ok(record.filter(|record| record.result_id == result_id).map(|record| record.digests).unwrap_or_default())
+    /// Downloads `slices` of `round`, which are in ascending order, and records and returns their digests.
+    pub(crate) async fn fetch_value_digests(&self, round: RoundId, slices: Vec<SliceIndex>) -> Result<ValueDigests> {
+        let result = self.find_result(RoundSelector::Exactly(round)).await?;
+        if result.model.vector != self.get_vector().await? {
+            return Err(Error::new(
+                ErrorCode::LayoutMismatch,
+                format!("round {round} has other slices than the model"),
+            ));
+        }
+        let hasher = SliceHasher::new(build_base_geometry(&result.model.vector, result.download.kind));
+        let hasher = Arc::new(ValueHasher { hasher, slices: slices.clone(), digests: Mutex::default() });
+        self.fetch_slices(&result, slices, hasher.clone()).await?;
+        self.store_value_digests(&result, &hasher).await
+    }
+
+    async fn store_value_digests(&self, result: &RoundResult, hasher: &ValueHasher) -> Result<ValueDigests> {
+        let (mut known, digests) = (
+            KnownResults::load_results(self.profile_id, self.get_rank()).await?,
+            std::mem::take(&mut *hasher.digests.lock()),
+        );
+        known.add_result(KnownResult { value_digests: digests.clone(), ..KnownResult::new(&result.download) });
+        known.store_results(self.profile_id, self.get_rank()).await?;
+        Ok(digests)
     }
 }

@@ -1,118 +1,166 @@
-//! Compares an update of weights with its base during the pass that prepares it. No tensor is downloaded.
+//! Compares an update of weights with its base and with earlier commits, during the pass that prepares it.
 
-use std::borrow::Cow;
-use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::Result;
+use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec, get_length};
 use shardfold_core::ids::{RoundId, SliceIndex};
-use shardfold_core::protocol::control::{Request, Response, RoundSelector};
-use shardfold_core::protocol::view::{Download, RoundState};
+use shardfold_core::layout::LaneType;
 
-use crate::client::{Client, expect_response};
+use crate::cache_file::known_results::KnownResult;
+use crate::client::Client;
 use crate::fetch::{build_base_geometry, has_averaged_lanes};
+use crate::parallel::run_blocking;
 use crate::slice_hasher::{HashKind, SliceHasher};
+use crate::source::RangeSource;
 
-/// The newest commits can be hidden from sites.
-const MAX_SEARCHED_COMMIT_COUNT: usize = 4;
+/// A result that the update has equaled so far.
+struct Candidate {
+    round: RoundId,
+    /// The digest that shows a slice to be equal, and whether any other digest shows it to differ.
+    expected_digests: HashMap<SliceIndex, (HashKind, Digest, bool)>,
+    /// The slices with averaged lanes that this process checks, until they are found equal.
+    undecided_slices: BTreeSet<SliceIndex>,
+}
 
 pub(crate) struct BaseComparison {
-    pub base: RoundId,
-    hasher: SliceHasher,
-    /// For each slice with averaged lanes that this process checks.
-    expected_digests: HashMap<SliceIndex, (HashKind, Digest)>,
-    equal_slice_count: AtomicUsize,
-    /// Ends the hashing, which in a trained update usually covers only its first slices.
-    has_difference: AtomicBool,
+    /// The latest of the compared rounds.
+    base: Option<RoundId>,
+    bytes_hasher: SliceHasher,
+    values_hasher: SliceHasher,
+    /// The hashing ends with the last one, which in a trained update is usually after its first slices.
+    candidates: Mutex<Vec<Candidate>>,
+}
+
+impl Candidate {
+    fn new(result: &KnownResult, vector: &VectorSpec, slices: &BTreeSet<SliceIndex>) -> Self {
+        let geometry = build_base_geometry(vector, result.kind);
+        let find_digest = |&slice: &SliceIndex| {
+            let iterate_runs = || geometry.iterate_runs(geometry.get_slice_lanes(slice));
+            let expected = match result.value_digests.get(&slice) {
+                Some(&digest) => (HashKind::UpdateValues, digest, true),
+                None if iterate_runs().any(|run| run.lane_type != run.output_type) => return None,
+                None => {
+                    let digest = *result.slice_digests.get(slice.0 as usize)?;
+                    (HashKind::UpdateBytes, digest, iterate_runs().all(|run| run.lane_type != LaneType::Byte))
+                }
+            };
+            Some((slice, expected))
+        };
+        let expected_digests = slices.iter().filter_map(find_digest).collect();
+        Self { round: result.round, expected_digests, undecided_slices: slices.clone() }
+    }
+
+    fn find_digest(&self, slice: SliceIndex, kind: HashKind) -> Option<(Digest, bool)> {
+        let &(expected_kind, digest, is_conclusive) = self.expected_digests.get(&slice)?;
+        (expected_kind == kind).then_some((digest, is_conclusive))
+    }
 }
 
 impl BaseComparison {
     /// Takes each byte of the update once, in any order.
     pub fn add_range(&self, slice: SliceIndex, offset: u64, bytes: &[u8]) {
-        if !self.has_difference.load(Ordering::Relaxed)
-            && let Some(&(kind, expected)) = self.expected_digests.get(&slice)
-            && let Some(actual) = self.hasher.add_range(kind, slice, offset, bytes)
-        {
-            self.equal_slice_count.fetch_add((actual == expected).into(), Ordering::Relaxed);
-            self.has_difference.fetch_or(actual != expected, Ordering::Relaxed);
+        let hashers = [(HashKind::UpdateBytes, &self.bytes_hasher), (HashKind::UpdateValues, &self.values_hasher)];
+        for (kind, hasher) in hashers {
+            let is_needed = self.candidates.lock().iter().any(|candidate| candidate.find_digest(slice, kind).is_some());
+            if is_needed && let Some(actual) = hasher.add_range(kind, slice, offset, bytes) {
+                self.candidates.lock().retain_mut(|candidate| {
+                    let Some((expected, is_conclusive)) = candidate.find_digest(slice, kind) else { return true };
+                    if actual == expected {
+                        candidate.undecided_slices.remove(&slice);
+                    }
+                    actual == expected || !is_conclusive
+                });
+            }
         }
-    }
-
-    pub fn are_own_slices_equal(&self) -> bool {
-        self.equal_slice_count.load(Ordering::Relaxed) == self.expected_digests.len()
     }
 }
 
+fn hash_update_values(geometry: &Geometry, source: &dyn RangeSource, slice: SliceIndex) -> Result<Option<Digest>> {
+    let (hasher, mut bytes, mut digest) = (SliceHasher::new(geometry.clone()), Vec::new(), None);
+    for block in 0..geometry.get_block_count(slice) {
+        let range = geometry.get_input_range(geometry.get_block_lanes(slice, block));
+        bytes.resize(get_length(&range), 0);
+        source.read_range(range.start, &mut bytes)?;
+        digest = hasher.add_range(HashKind::UpdateValues, slice, range.start, &bytes);
+    }
+    Ok(digest)
+}
+
 impl Client {
-    /// Prepares the comparison with `base`, or else with the latest commit before the open `round`. Returns `None` if
-    /// this site may not read that result, or if a widened slice of it has no recorded digest.
-    pub(super) async fn start_base_comparison(
+    /// Prepares the comparison with `base`, or else with the latest commit before the open `round`, and with earlier ones.
+    pub(super) async fn start_base_comparison(&self, round: RoundId, base: Option<RoundId>) -> Result<BaseComparison> {
+        let (vector, results) = (self.get_vector().await?, self.list_compared_results(round, base).await?);
+        let geometry = Geometry::new(&vector, RoundKind::Average);
+        let is_checked = |&slice: &SliceIndex| self.is_own_slice(slice) && has_averaged_lanes(&geometry, slice);
+        let slices = geometry.iterate_slices().filter(is_checked).collect();
+        let results = results.iter().filter(|result| result.layout_id == vector.layout_id);
+        Ok(BaseComparison {
+            base: results.clone().map(|result| result.round).max(),
+            candidates: Mutex::new(results.map(|result| Candidate::new(result, &vector, &slices)).collect()),
+            bytes_hasher: SliceHasher::new(geometry.clone()),
+            values_hasher: SliceHasher::new(geometry),
+        })
+    }
+
+    /// Returns the rounds that the update equals, the latest first. Every rank calls this after the pass over `source`.
+    pub(super) async fn find_equal_rounds(
         &self,
-        round: RoundId,
-        base: Option<RoundId>,
-    ) -> Result<Option<BaseComparison>> {
-        let download = match base {
-            Some(base) => self.find_manifest(base).await?,
-            None => self.find_previous_manifest(round).await?,
-        };
-        let Some(download) = download else { return Ok(None) };
-        let geometry = build_base_geometry(&*self.get_vector().await?, download.kind);
-        let value_digests = self.load_value_digests(&download).await?;
-        let find_digest = |slice: SliceIndex| {
-            let is_widened =
-                || geometry.iterate_runs(geometry.get_slice_lanes(slice)).any(|run| run.lane_type != run.output_type);
-            match value_digests.get(&slice) {
-                Some(&digest) => Some((slice, (HashKind::UpdateValues, digest))),
-                None if is_widened() => None,
-                None => Some((slice, (HashKind::UpdateBytes, download.slices.get(slice.0 as usize)?.digest))),
-            }
-        };
-        let slices = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice));
-        let digests: Option<_> =
-            slices.filter(|&slice| has_averaged_lanes(&geometry, slice)).map(find_digest).collect();
-        Ok(digests.map(|expected_digests| BaseComparison {
-            base: download.name.round,
-            hasher: SliceHasher::new(geometry),
-            expected_digests,
-            equal_slice_count: AtomicUsize::new(0),
-            has_difference: AtomicBool::new(false),
-        }))
-    }
-
-    /// Returns the manifest of the latest commit before `round` that this site may read. `RoundSelector::Latest` would
-    /// wait for the next commit after `recover --skip-silent`.
-    async fn find_previous_manifest(&self, round: RoundId) -> Result<Option<Download>> {
-        let previous = RoundId(round.0.saturating_sub(1));
-        if let Some(download) = self.find_manifest(previous).await? {
-            return Ok(Some(download));
+        comparison: Option<Arc<BaseComparison>>,
+        source: &Arc<dyn RangeSource>,
+    ) -> Result<Vec<RoundId>> {
+        let base = comparison.as_ref().and_then(|comparison| comparison.base);
+        let candidates = comparison.map(|comparison| std::mem::take(&mut *comparison.candidates.lock()));
+        let candidates = candidates.unwrap_or_default();
+        let rounds = self.intersect_rank_rounds(candidates.iter().map(|candidate| candidate.round).collect()).await?;
+        if rounds.is_empty() {
+            return Ok(rounds);
         }
-        let response = self.call(Request::ListRoundsBefore { round: previous }).await?;
-        let summaries = expect_response!(response, Response::Rounds(summaries) => summaries)?;
-        let kept =
-            summaries.iter().rev().filter(|summary| summary.state == RoundState::Committed && !summary.is_deleted);
-        for summary in kept.take(MAX_SEARCHED_COMMIT_COUNT) {
-            if let Some(download) = self.find_manifest(summary.round).await? {
-                return Ok(Some(download));
+        let mut equal_rounds = Vec::new();
+        for candidate in candidates.into_iter().filter(|candidate| rounds.contains(&candidate.round)) {
+            let round = candidate.round;
+            // A result that cannot be downloaded must not keep the site from its round.
+            match Box::pin(self.compare_undecided_slices(candidate, source)).await {
+                Ok(true) if Some(round) == base || self.is_own_result(round).await != Ok(true) => {
+                    equal_rounds.push(round)
+                }
+                Ok(_) => {}
+                Err(error) => tracing::debug!("cannot compare the update with round {round}: {error}"),
             }
         }
-        Ok(None)
+        self.intersect_rank_rounds(equal_rounds).await
     }
 
-    /// Returns `None` unless `round` has a result that this site may read. It releases the reader's pin in the same round trip.
-    async fn find_manifest(&self, round: RoundId) -> Result<Option<Download>> {
-        let reader = rand::random();
-        let build_request = || Cow::Owned(Request::GetDownload { selector: RoundSelector::Exactly(round), reader });
-        let release = Request::ReleaseDownload { round, reader, report: None };
-        let result = match self.control.call_pipelined(build_request, Some(&release), self.timeout).await {
-            Ok((Response::Download(download), _)) => Ok(*download),
-            // The manifest of a cold round is pending at first.
-            Ok(_) => self.fetch_manifest(round).await,
-            Err(error) => Err(error),
-        };
-        match result {
-            Err(outage) if outage.code.is_transient() => Err(outage),
-            result => Ok(result.ok()),
+    async fn intersect_rank_rounds(&self, mut rounds: Vec<RoundId>) -> Result<Vec<RoundId>> {
+        let rounds_by_rank = self.gather_rank_values(rounds.clone()).await?;
+        rounds.retain(|round| rounds_by_rank.iter().all(|others| others.contains(round)));
+        rounds.sort_by(|first, second| second.cmp(first));
+        Ok(rounds)
+    }
+
+    /// Downloads the slices that no digest has decided, in batches of doubling size, until one differs.
+    async fn compare_undecided_slices(&self, candidate: Candidate, source: &Arc<dyn RangeSource>) -> Result<bool> {
+        // Reversed indexes spread the first batches over the model, of which training may change only a part.
+        let mut slices: Vec<_> = candidate.undecided_slices.into_iter().rev().enumerate().collect();
+        slices.sort_by_key(|(index, _)| index.reverse_bits());
+        let geometry = Arc::new(Geometry::new(&*self.get_vector().await?, RoundKind::Average));
+        let mut compared_count = 0;
+        while compared_count < slices.len() {
+            let batch: BTreeSet<_> =
+                slices[compared_count..].iter().take(compared_count.max(1)).map(|(_, slice)| *slice).collect();
+            compared_count += batch.len();
+            let expected = self.fetch_value_digests(candidate.round, batch.iter().copied().collect()).await?;
+            for slice in batch {
+                let (geometry, source) = (geometry.clone(), source.clone());
+                let actual = run_blocking(move || hash_update_values(&geometry, &*source, slice)).await?;
+                if actual.is_none() || actual.as_ref() != expected.get(&slice) {
+                    return Ok(false);
+                }
+            }
         }
+        Ok(true)
     }
 }

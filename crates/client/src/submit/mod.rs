@@ -2,6 +2,7 @@
 
 mod base_comparison;
 mod block_tags;
+mod compared_results;
 mod connection;
 mod copied_tensors;
 mod digest_cache;

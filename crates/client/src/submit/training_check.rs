@@ -20,8 +20,8 @@ const OPTION_NAME: &str = "--allow-unchanged (allow_unchanged=True in Python)";
 pub(super) struct TrainingCheck {
     pub comparison: Option<Arc<BaseComparison>>,
     is_delta: bool,
-    /// A copied tensor of zeros, and the base in which it has other values.
-    differenced_tensor: Option<(String, RoundId)>,
+    /// Why a copied tensor looks like a difference.
+    differenced_tensor: Option<String>,
 }
 
 /// Returns whether the round refuses the declared kind or base, which is then the error to report.
@@ -46,11 +46,12 @@ impl Client {
         }
         check.is_delta = view.updates == UpdateKind::Deltas;
         if !check.is_delta && !options.is_unchanged_allowed && view.round > RoundId(1) {
-            check.comparison = self.start_base_comparison(view.round, options.base).await?.map(Arc::new);
+            check.comparison = Some(Arc::new(self.start_base_comparison(view.round, options.base).await?));
         }
         // Without an optimizer the result is a delta too, to which the zeros may belong.
         if let Some(base) = options.base.filter(|_| check.is_delta && view.optimizer.is_some()) {
-            check.differenced_tensor = self.find_differenced_tensor(source, base).await?.map(|name| (name, base));
+            check.differenced_tensor =
+                self.find_differenced_tensor(source, base, !options.is_unchanged_allowed).await?;
         }
         Ok(check)
     }
@@ -64,28 +65,25 @@ impl Client {
     ) -> Result<()> {
         let is_zero_delta =
             check.is_delta && update.offer.statistics.is_some_and(|statistics| statistics.max_magnitude.0 == 0.0);
-        let equal_base =
-            check.comparison.filter(|comparison| comparison.are_own_slices_equal()).map(|equal| equal.base);
-        let (mut equal_bases, differenced_tensors): (Vec<_>, Vec<_>) =
-            self.gather_rank_values((equal_base, check.differenced_tensor)).await?.into_iter().unzip();
-        equal_bases.dedup();
+        let differenced_tensors = self.gather_rank_values(check.differenced_tensor).await?;
         // A site that sends only zeros needs the option, and has not meant to erase the tensor.
-        if let Some((name, base)) = differenced_tensors.into_iter().flatten().next()
+        if let Some(cause) = differenced_tensors.into_iter().flatten().next()
             && (is_zero_delta || !options.is_unchanged_allowed)
         {
             let exception =
-                if is_zero_delta { String::new() } else { format!(". If the zeros are its value, pass {OPTION_NAME}") };
+                if is_zero_delta { String::new() } else { format!(". If that is its value, pass {OPTION_NAME}") };
             let message = format!(
-                "the copied tensor {name:?} is all zeros, but is not in base {base}. A copied tensor replaces the \
-                 model's, so submit its value instead of a difference, also among deltas{exception}"
+                "{cause}. A copied tensor replaces the model's, so submit its value instead of a difference, also among \
+                 deltas{exception}"
             );
             return Err(Error::new(ErrorCode::InvalidValue, message));
         }
-        let cause = match equal_bases[..] {
+        let equal_rounds = self.find_equal_rounds(check.comparison.clone(), &update.source).await?;
+        let cause = match equal_rounds.first() {
             _ if options.is_unchanged_allowed => return Ok(()),
             _ if is_zero_delta => "the delta is zero in every averaged tensor".into(),
-            [Some(base)] => format!("the update equals round {base} in every averaged tensor"),
-            _ => return Ok(()),
+            Some(round) => format!("the update equals round {round} in every averaged tensor"),
+            None => return Ok(()),
         };
         let message = format!(
             "{cause}, so it was not trained. Submit the file or tensors that training wrote, not an earlier save or copy. \
