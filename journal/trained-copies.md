@@ -15,7 +15,9 @@ on the size, so a tensor also matches its first shard, and a flat buffer that st
 | Refuse a model that, after the first step, is less than half as far from its values before the load as from the loaded ones | Rejected: see the table below. After a rollback, a deterministic step returns exactly to those values |
 | Change one weight before the step, and see whether the step overwrites it | Not built. It changes the training, and a refreshed master overwrites it too |
 | Refuse an optimizer that has the values from before the load | Not built. A personal copy of the model has them too |
-| Refuse if it has them at its first step, changes them, and the model equals the result at `submit` | Chosen. It has no threshold on distances |
+| Refuse if it has them at its first step, changes them, and the model equals the result at `submit` | Chosen. It has no threshold on distances, but misses noise |
+| Also refuse if no optimizer trains the loaded values, and the model is nearer to the copy than to them | Chosen. The first condition removes the false refusals of the distance rule |
+| Also refuse state that is within 0.7 standard deviations of the weights before the load, and equals neither the loaded nor the current ones | Chosen, for over a quarter of the sampled values. With half, it missed 29 instead of 4 schedule-free federations |
 
 A global step hook of PyTorch shows the optimizer's parameters and state. It runs after the program's own refresh, so a correct program passes.
 
@@ -35,14 +37,18 @@ SGD and Adam at learning rates from 1e-5 to 1, F32 and BF16, 1 and 8 steps, rand
 | A refreshed flat master that starts with a scalar | 0 | 47 |
 | A flat personal copy that starts with a scalar | 0 | 47 |
 | NumPy arrays that are copied in and out (tensors for BF16) | 0 | 45 |
+| A refreshed flat master with padding, and final noise | 0 | 22 |
+| A schedule-free iterate that is reset | 0 | 43 |
 | Faulty: stale master weights | 120 | 120 |
 | Faulty: a stale flat master | 120 | 120 |
 | Faulty: a mapping that is only copied out | 118 | 116 |
-| Faulty: a stale flat master that starts with a scalar | 120 | 116 |
-| Faulty: stale master weights, and final noise | 60 | 96 |
+| Faulty: a stale flat master that starts with a scalar | 114 | 116 |
+| Faulty: stale master weights, and final noise | 120 | 96 |
+| Faulty: a stale flat master with padding, and final noise | 120 | 96 |
+| Faulty: a stale schedule-free iterate | 116 | 48 |
 
-A third of the federations have a rollback, which is more than users will. The mapping's two misses are BF16 weights with Adam at 1e-5, where a step changes few values.
-The misses with noise are the 60 federations with one step. [N288](bugs/N288-copies-without-matching-sample.md) has the rules for noise, flat buffers, arrays and replaced layers.
+A third of the federations have a rollback, which is more than users will. The mapping's two misses and the iterate's four are BF16 weights with Adam at 1e-5, where a step changes few values.
+The six misses after a scalar diverge to NaN, which `submit` refuses. [N288](bugs/N288-copies-without-matching-sample.md) has the rules for noise, flat buffers, arrays and replaced layers.
 
 DeepSpeed needs no refusal: each of its wrappers has `refresh_fp32_params`. Only some link a parameter to its master, so the loop finds the
 engine among the live modules. ZeRO stage 3 has flat partitions, which are not the rectangles that ranks exchange, and is refused.
@@ -74,9 +80,9 @@ CPU seconds for each iteration, with Adam, in one run on a loaded machine. A lat
 | 300 | 0.05 | 0.19 |
 | 10,000 | 0.56 | 1.6 |
 
-Those figures precede N288. With 10,000 tensors and no masters, its weak references and owners raised three runs from 0.59-0.87 to 0.90-1.09 for a module, and from 1.23-1.39 to 1.62-1.84 for a mapping.
+Those figures precede N288. The search of flat buffers was not timed. With 10,000 tensors and no masters, the owners and a former weak reference to each tensor raised three runs from 0.59-0.87 to 0.90-1.09 for a module, and from 1.23-1.39 to 1.62-1.84 for a mapping.
 
 ## Not seen
 
-NumPy arrays that are not results of `Tensor.numpy()`, devices other than the CPU and CUDA, optimizers outside `torch.optim.Optimizer`, compiled steps, and state that only
-influences the weights. No GPU has run the check.
+NumPy arrays that are not results of `Tensor.numpy()`, devices other than the CPU and CUDA, optimizers outside `torch.optim.Optimizer`, compiled steps, and state that is
+quantized or far from the weights. No GPU has run the check.

@@ -128,7 +128,7 @@ class Site:
             parameter.detach().lerp_(iterate.add_(parameter.detach() - start), 0.5).lerp_(start, 0.5)
         if self.masters:
             sizes = [item.numel() for item in self.parameters]
-            segments = torch.cat(self.masters)[-sum(sizes) :].split(sizes)
+            segments = torch.split(torch.cat(self.masters)[-sum(sizes) :], sizes)
             for parameter, values in zip(self.parameters, segments, strict=True):
                 parameter.detach().copy_(values.view_as(parameter))
         for name, tensor in self.network.state_dict().items():

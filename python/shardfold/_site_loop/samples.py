@@ -37,7 +37,7 @@ class Sample(NamedTuple):
         count = min(len(self.values), len(other.values))
         if count < MIN_SIMILAR_VALUE_COUNT:
             return self.matches(other)
-        deviation = other.values[:count].double().std(correction=0).item()
+        deviation = float(other.values[:count].double().std(correction=0))
         return self.compute_distance(other) < MAX_RELATIVE_DISTANCE * deviation
 
     def compute_distance(self, other: "Sample") -> float:

@@ -31,6 +31,8 @@ MAX_SAMPLED_TENSOR_COUNT = 32
 MIN_MASTER_VALUE_COUNT = 4
 # A flat buffer is searched for this many of the model's tensors, in two passes for each.
 MAX_SEARCHED_TENSOR_COUNT = 8
+# State is stale if over a quarter of its values are. Tensors that began as zeros hide that.
+STALE_VOTE_WEIGHT = 3
 
 _active_checks: "WeakSet[TrainingCheck]" = WeakSet()
 _active_checks_lock = threading.Lock()
@@ -229,7 +231,8 @@ class TrainingCheck:
             if len(previous.values) >= MIN_MASTER_VALUE_COUNT
             if not previous.matches(self._loaded.get(name, previous))
         }
-        own_parameters, other_parameters = [], []
+        own_parameters: list[Any] = []
+        other_parameters: list[Any] = []
         for parameter in chain.from_iterable(group["params"] for group in optimizer.param_groups):
             self._stepped_storages.add(storage := identify_storage(parameter))
             (own_parameters if storage in self._storages else other_parameters).append(parameter)
@@ -277,7 +280,7 @@ class TrainingCheck:
     def _find_stale_states(
         self, optimizer: Any, parameters: list[tuple[Any, int, str]], replaced: Mapping[str, Sample]
     ) -> list[tuple[str, str]]:
-        """Finds each key whose state resembles the weights before the load, for most of `parameters`."""
+        """Finds each key whose state resembles the weights before the load, in enough of `parameters`."""
         votes: Counter[Any] = Counter()
         name_by_key: dict[Any, str] = {}
         for parameter, offset, name in parameters:
@@ -289,7 +292,7 @@ class TrainingCheck:
                 if current and sample and len(sample.values) >= MIN_MASTER_VALUE_COUNT:
                     is_refreshed = sample.matches(self._loaded[name]) or sample.matches(current)
                     is_stale = not is_refreshed and sample.resembles(replaced[name])
-                    votes[key] += len(sample.values) if is_stale else -len(sample.values)
+                    votes[key] += STALE_VOTE_WEIGHT * len(sample.values) if is_stale else -len(sample.values)
                     if is_stale:
                         name_by_key.setdefault(key, name)
         return [
@@ -304,12 +307,13 @@ class TrainingCheck:
         for copy in self._stale_copies:
             tensor = tensors.get(copy.name)
             sample, trained = sample_tensor(tensor), sample_tensor(copy.tensor, copy.offset)
-            if sample is None or trained is None or trained.matches(copy.start):
+            if sample is None or trained is None:
                 continue
             # A personal copy is trained beside the loaded values, and master weights instead of them.
             is_loaded_trained = self._has_refreshed_copy or identify_storage(tensor) in self._stepped_storages
             is_near = sample.compute_distance(trained) < sample.compute_distance(self._loaded[copy.name])
-            if sample.matches(trained) or (is_near and not is_loaded_trained):
+            has_result = sample.matches(trained) and not trained.matches(copy.start)
+            if has_result or (is_near and not is_loaded_trained):
                 cause = (
                     f"the optimizer {copy.optimizer_name} trained a copy of it from before the load, such as "
                     "master weights"
