@@ -3,8 +3,11 @@
 from pathlib import Path
 from typing import Self, final
 
+from shardfold._devices import DeviceTensor
 from shardfold._progress import PollCallback
 from shardfold._ranks import RankArguments
+from shardfold._site_loop.feedback import RoundedPart
+from shardfold._site_loop.passes import Job
 from shardfold._tensors import TensorView
 
 __version__: str
@@ -12,6 +15,18 @@ FLAT_TENSOR_NAME: str
 
 def run_command_line(self_command: list[str], arguments: list[str], host_bytes: int) -> int: ...
 def generate_rank_credentials() -> str: ...
+def run_pass(jobs: list[Job], has_checksums: bool) -> tuple[list[int], int]: ...
+def has_only_zeros(views: list[TensorView]) -> bool: ...
+
+@final
+class Storage:
+    @staticmethod
+    def allocate_memory(byte_count: int) -> Storage: ...
+    @staticmethod
+    def open_file(descriptor: int, path: Path) -> Storage: ...
+    @staticmethod
+    def wrap_device_tensor(tensor: DeviceTensor) -> Storage: ...
+    def create_alias(self) -> Storage: ...
 
 @final
 class MappedFile:
@@ -59,6 +74,13 @@ class Client:
     def check_value_limits(
         self, source: TensorSet | RankArguments, base: int, on_poll: PollCallback | None
     ) -> None: ...
+    def add_residuals(
+        self,
+        source: TensorSet | RankArguments,
+        dtype: str,
+        jobs: list[tuple[Job, RoundedPart | None]],
+        on_poll: PollCallback | None,
+    ) -> int: ...
     def check_output(self, output: str, skip_frozen: bool, on_poll: PollCallback | None) -> None: ...
     def find_result(self, selector: str, output: str | None, on_poll: PollCallback | None) -> RoundResult: ...
     def download(

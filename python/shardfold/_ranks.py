@@ -8,13 +8,13 @@ import ipaddress
 import os
 import socket
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any, NamedTuple, TypeAlias
 
 from shardfold import _native
 from shardfold._exchange import Exchange
-from shardfold._sharding import Part, select_shards
-from shardfold._tensors import HostTensors
+from shardfold._sharding import list_parts, select_shards
+from shardfold._tensors import HostTensors, Tensors
 from shardfold.errors import build_argument_error
 
 ADDRESS_VARIABLE = "SHARDFOLD_RANK_ADDRESS"
@@ -79,8 +79,7 @@ class Collective:
         shards = select_shards(self._tensors)
         tensors, part_views = view_tensors(shards), []
         for name, view in tensors.views.items():
-            shape, origin = list(view.shape), [0] * len(view.shape)
-            for part in shards.parts.get(name, [Part(shape, origin, origin, shape)]):
+            for part in list_parts(shards, name):
                 part_views.append((name, view.select_region(part.shard_offsets, part.sizes)))
                 self._positions.append((part.tensor_shape, part.offsets))
         tensors.native = _native.TensorSet(part_views, tensors.native)
@@ -113,3 +112,12 @@ class Collective:
             yield RankArguments(
                 parts.native, self._positions, self.exchange.rank, listener.fileno(), addresses, credentials
             )
+
+
+def open_source(
+    tensors: Tensors, collective: Collective | None
+) -> AbstractContextManager[_native.TensorSet | RankArguments]:
+    """Yields what the extension module reads as the site's whole tensors. `collective` has `tensors` too."""
+    if collective:
+        return collective.connect_ranks(collective.view_parts(HostTensors))
+    return nullcontext(HostTensors(tensors).native)

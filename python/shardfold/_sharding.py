@@ -28,6 +28,12 @@ class Shards(dict[str, Any]):
         self.parts = {name: parts[name] for name in tensors if name in parts}
 
 
+def list_parts(shards: Shards, name: str) -> list[Part]:
+    shape = list(shards[name].shape)
+    origin = [0] * len(shape)
+    return shards.parts.get(name, [Part(shape, origin, origin, shape)])
+
+
 def is_distributed(tensor: object) -> bool:
     return is_instance(tensor, "torch.distributed.tensor", "DTensor")
 

@@ -16,7 +16,7 @@ from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias, Union
 
-from shardfold import _native
+from shardfold import _devices, _native
 from shardfold._overlap import has_offset_in_range
 from shardfold.errors import InvalidInputError, LayoutMismatchError, ShardfoldError, build_argument_error
 from shardfold.views import ModelDescription, TensorSpec
@@ -46,22 +46,32 @@ SAFETENSORS_DTYPES = {
     **{f"uint{bit_count}": f"U{bit_count}" for bit_count in (8, 16, 32, 64)},
 }
 LIBRARY_DTYPES = {safetensors_name: name for name, safetensors_name in SAFETENSORS_DTYPES.items()}
+ITEM_SIZES = {dtype: int(dtype.partition("_")[0].lstrip("BCFILOU") or 8) // 8 for dtype in LIBRARY_DTYPES}
 
 
 class TensorView(NamedTuple):
-    """Elements in host memory. Views with equal fields are tied."""
+    """Elements in host memory, or in a `storage`. Views with equal fields are tied."""
 
     dtype: str
     item_size: int
     address: int
+    """With a `storage`, the offset in that."""
     shape: tuple[int, ...]
     byte_strides: tuple[int, ...]
+    storage: _native.Storage | None = None
+    reference: _native.Storage | None = None
+    """Serves the reads instead of `storage`, at the same offsets."""
 
     def select_region(self, offsets: Sequence[int], sizes: Sequence[int]) -> "TensorView":
         # An empty shard can have fewer dimensions than its tensor.
         byte_strides = (0,) * len(sizes) if 0 in sizes else self.byte_strides
         address = self.address + sum(map(math.prod, zip(offsets, byte_strides, strict=True)))
-        return TensorView(self.dtype, self.item_size, address, tuple(sizes), byte_strides)
+        return self._replace(address=address, shape=tuple(sizes), byte_strides=byte_strides)
+
+
+def compute_byte_strides(shape: Sequence[int], item_size: int) -> tuple[int, ...]:
+    """Returns those of a contiguous tensor."""
+    return tuple(item_size * math.prod(shape[axis + 1 :]) for axis in range(len(shape)))
 
 
 def is_instance(value: object, module_name: str, class_name: str) -> bool:
@@ -120,8 +130,9 @@ def name_tensors(tensors: Any) -> Mapping[str, Any]:
     return tensors if isinstance(tensors, Mapping) else {_native.FLAT_TENSOR_NAME: tensors}
 
 
-def is_on_device(tensor: Any) -> bool:
-    return is_instance(tensor, "torch", "Tensor") and not tensor.is_cpu
+def is_staged(tensor: Any) -> bool:
+    """Returns whether the extension module can reach `tensor` only through a whole copy in host memory."""
+    return is_instance(tensor, "torch", "Tensor") and not tensor.is_cpu and not _devices.is_streamed(tensor)
 
 
 def identify_memory(tensor: Any) -> object:
@@ -159,7 +170,9 @@ def locate_memory(tensor: Any) -> tuple[str, int, int]:
 def find_shared_groups(tensors: Mapping[str, Any]) -> list[list[str]]:
     """Returns the groups of names whose tensors may have elements in common."""
     ranges = sorted(
-        (locate_memory(tensor), name) for name, tensor in tensors.items() if 0 not in tensor.shape
+        (locate_memory(tensor), name)
+        for name, tensor in tensors.items()
+        if 0 not in tensor.shape and not isinstance(tensor, TensorView)
     )
     groups: list[list[str]] = []
     group_end = ("", 0)
@@ -237,12 +250,36 @@ def check_torch_tensor(name: str, tensor: "torch.Tensor") -> None:
         )
 
 
+def build_view(name: str, tensor: Any, *, is_target: bool = False) -> TensorView:
+    """The caller keeps `tensor` allocated, and has passed a PyTorch tensor to `check_torch_tensor`."""
+    is_torch = is_instance(tensor, "torch", "Tensor")
+    if is_torch:
+        dtype, item_size = convert_dtype(name, str(tensor.dtype).removeprefix("torch.")), tensor.itemsize
+        byte_strides = tuple(stride * item_size for stride in tensor.stride())
+        view = TensorView(dtype, item_size, tensor.data_ptr(), tuple(tensor.shape), byte_strides)
+    elif not tensor.dtype.isnative:
+        raise build_argument_error(f"array {name!r} has dtype {tensor.dtype.str}; expected little-endian")
+    elif is_target and not tensor.flags.writeable:
+        raise build_argument_error(f"target array {name!r} is read-only; pass a writable copy")
+    else:
+        dtype = convert_dtype(name, tensor.dtype.name)
+        view = TensorView(dtype, tensor.itemsize, tensor.ctypes.data, tensor.shape, tensor.strides)
+    if is_target and has_overlapping_elements(view):
+        raise build_argument_error(
+            f"target tensor {name!r} has elements that share memory; pass a contiguous, writable copy"
+        )
+    if not (is_torch and _devices.is_streamed(tensor)):
+        return view
+    storage = _native.Storage.wrap_device_tensor(_devices.DeviceTensor(name, tensor))
+    return view._replace(address=0, byte_strides=compute_byte_strides(view.shape, item_size), storage=storage)
+
+
 class HostTensors:
     """Views of `tensors`, and the references that keep their memory allocated.
 
-    A tensor on another device is copied to a buffer in host memory, one for each set of tied tensors. A
-    target is copied too, because its values are the download's reference. With `skip_frozen`, the frozen
-    tensors of `describe_model()` get buffers that are never read or written, and so occupy no memory.
+    A CUDA tensor is streamed. One on another device is copied to a buffer in host memory, one for each set of
+    tied tensors. A target is copied too, because its values are the download's reference. With `skip_frozen`,
+    the frozen tensors of `describe_model()` get buffers that are never read or written, and occupy no memory.
     `mapped_file` is the file of which contiguous `tensors` are a memory mapping.
     """
 
@@ -259,54 +296,38 @@ class HostTensors:
         self._owners: list[Tensor] = []
         self._torch_tensors: dict[str, torch.Tensor] = {}
         self._buffers: dict[str, torch.Tensor] = {}
+        self._streamed_views: dict[object, TensorView] = {}
         self.views: dict[str, TensorView] = {}
         for name, tensor in name_tensors(tensors).items():
+            if isinstance(tensor, TensorView):
+                self.views[name] = tensor
+                continue
             with convert_read_errors(name):
                 self.views[name] = self._build_view(name, tensor)
+        _devices.wait_for_kernels(self._torch_tensors.values())
         self.shared_groups = find_shared_groups(name_tensors(tensors)) if is_target else []
         if skip_frozen and self.shared_groups and describe_model:
             check_skipped_memory(name_tensors(tensors), describe_model())
-        if any(map(is_on_device, self._torch_tensors.values())):
+        if any(map(is_staged, self._torch_tensors.values())):
             self._stage_device_tensors(describe_model() if describe_model else None, skip_frozen)
-        self.native = _native.TensorSet(list(self.views.items()), self._owners, mapped_file)
+        self.native = _native.TensorSet(list(self.views.items()), (self._owners, self.views), mapped_file)
 
     def _build_view(self, name: object, tensor: Any) -> TensorView:
         if not isinstance(name, str):
             raise build_argument_error(f"tensor name {name!r} is not a str")
-        if is_instance(tensor, "numpy", "ndarray"):
-            view = self._build_array_view(name, tensor)
-        elif is_instance(tensor, "numpy", "generic") and not self._is_target:
-            view = self._build_array_view(name, tensor[...])
+        if is_instance(tensor, "numpy", "generic") and not self._is_target:
+            tensor = tensor[...]
         elif is_instance(tensor, "torch", "Tensor"):
             tensor = self._torch_tensors[name] = tensor.detach()
-            view = self._build_torch_view(name, tensor)
-        else:
+            check_torch_tensor(name, tensor)
+        elif not is_instance(tensor, "numpy", "ndarray"):
             raise build_argument_error(
                 f"{name!r} has type {type(tensor).__name__}; expected a NumPy array, a PyTorch tensor, "
                 "or a flat mapping of them such as model.state_dict()"
             )
-        if self._is_target and has_overlapping_elements(view):
-            raise build_argument_error(
-                f"target tensor {name!r} has elements that share memory; pass a contiguous copy"
-            )
-        return view
-
-    def _build_array_view(self, name: str, array: "NDArray[Any]") -> TensorView:
-        if not array.dtype.isnative:
-            raise build_argument_error(f"array {name!r} has dtype {array.dtype.str}; expected little-endian")
-        if self._is_target and not array.flags.writeable:
-            raise build_argument_error(f"target array {name!r} is read-only; pass a copy")
-        self._owners.append(array)
-        dtype = convert_dtype(name, array.dtype.name)
-        return TensorView(dtype, array.itemsize, array.ctypes.data, array.shape, array.strides)
-
-    def _build_torch_view(self, name: str, tensor: "torch.Tensor") -> TensorView:
-        dtype = convert_dtype(name, str(tensor.dtype).removeprefix("torch."))
-        check_torch_tensor(name, tensor)
         self._owners.append(tensor)
-        item_size = tensor.element_size()
-        byte_strides = tuple(stride * item_size for stride in tensor.stride())
-        return TensorView(dtype, item_size, tensor.data_ptr(), tuple(tensor.shape), byte_strides)
+        view = build_view(name, tensor, is_target=self._is_target)
+        return self._streamed_views.setdefault(identify_memory(tensor), view) if view.storage else view
 
     def _stage_device_tensors(self, model: ModelDescription | None, skip_frozen: bool) -> None:
         """Replaces the view of each device tensor with that of a buffer."""
@@ -316,7 +337,7 @@ class HostTensors:
         frozen_names = {spec["name"] for spec in model["frozen"]} if model else set()
         names_by_memory: dict[object, list[str]] = {}
         for name, tensor in self._torch_tensors.items():
-            if is_on_device(tensor):
+            if is_staged(tensor):
                 names_by_memory.setdefault(identify_memory(tensor), []).append(name)
         model_names = updated_names | frozen_names
         # An update's tensor that the model lacks is compared with the others, frozen ones included.
@@ -338,7 +359,8 @@ class HostTensors:
                         else tensor.cpu()
                     )
                 self._buffers[name] = buffer
-                self.views[name] = self._build_torch_view(name, buffer)
+                self._owners.append(buffer)
+                self.views[name] = build_view(name, buffer)
 
     def write_values(
         self,
@@ -393,7 +415,7 @@ class HostTensors:
                 self._mark_modified()
 
     def _start_backup(self, shared_names: set[str]) -> None:
-        device_names = {name for name, tensor in self._torch_tensors.items() if is_on_device(tensor)}
+        device_names = {name for name, tensor in self._torch_tensors.items() if is_staged(tensor)}
         if not (names := self.views.keys() - device_names | shared_names):
             return
         # /tmp is often in memory.

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use pyo3::prelude::*;
 use serde::Deserialize;
@@ -20,12 +19,11 @@ use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::calls::{describe_tensors, run_call};
+use crate::combine::{JobArguments, POLL_INTERVAL, add_residuals};
 use crate::errors::{convert_error, parse_arguments};
 use crate::ranks::RankArguments;
+use crate::residual::RoundedPart;
 use crate::tensors::{Lease, TensorSet};
-
-/// How often a waiting thread takes the GIL to handle signals and report progress.
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 type PollCallback<'py> = Option<Bound<'py, PyAny>>;
 
@@ -61,12 +59,12 @@ async fn fetch_into_tensors(
 
 impl Location<'_> {
     /// The update can be read while the returned lease exists.
-    fn build_update(&self) -> (Update, Option<Lease<'_>>) {
+    fn build_update(&self) -> (Update, Option<Lease>) {
         match self {
             Self::Path(path) => (Update::Path(path.clone()), None),
             Self::Memory(set) => {
-                let lease = set.get().acquire_lease();
-                (convert_to_update(lease.build_tensors()), Some(lease))
+                let lease = Lease::default();
+                (convert_to_update(set.get().build_tensors(&lease)), Some(lease))
             }
         }
     }
@@ -249,6 +247,21 @@ impl Client {
         self.run_with_update(py, source, check, &Progress::default(), on_poll)
     }
 
+    /// Runs `jobs`, each with the residual of its part of `source` under `dtype`. Returns the CRC-32 of their outputs.
+    fn add_residuals(
+        &self,
+        py: Python<'_>,
+        source: Participant<'_>,
+        dtype: &str,
+        jobs: Vec<(JobArguments, Option<RoundedPart>)>,
+        on_poll: PollCallback<'_>,
+    ) -> PyResult<u32> {
+        let (dtype, lease) = (parse_arguments(&json!(dtype).to_string())?, Lease::default());
+        let opener = lease.opener.clone();
+        let call = move |_, update| add_residuals(update, dtype, jobs, opener);
+        self.run_with_update(py, source, call, &Progress::default(), on_poll)
+    }
+
     fn check_output(
         &self,
         py: Python<'_>,
@@ -320,8 +333,9 @@ impl Client {
                 self.wait_for_future(py, future, &progress, on_poll)
             }
             Participant::Process(Location::Memory(set)) => {
-                let lease = set.get().acquire_lease();
-                let future = fetch_into_tensors(client, result, lease.build_tensors(), options, shared_groups);
+                let lease = Lease::default();
+                let future =
+                    fetch_into_tensors(client, result, set.get().build_tensors(&lease), options, shared_groups);
                 self.wait_for_future(py, future, &progress, on_poll)
             }
         }

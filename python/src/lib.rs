@@ -1,9 +1,14 @@
 //! The extension module `shardfold._native`. The Python package around it is the public interface.
 
+#![expect(clippy::mutable_key_type, reason = "a `Storage` is hashed by its address")]
+
 mod calls;
 mod client;
+mod combine;
 mod errors;
 mod ranks;
+mod residual;
+mod storage;
 mod strided;
 mod tensors;
 mod undo_log;
@@ -27,6 +32,9 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("FLAT_TENSOR_NAME", shardfold_client::FLAT_TENSOR_NAME)?;
     module.add_function(wrap_pyfunction!(run_command_line, module)?)?;
     module.add_function(wrap_pyfunction!(ranks::generate_rank_credentials, module)?)?;
+    module.add_function(wrap_pyfunction!(combine::run_pass, module)?)?;
+    module.add_function(wrap_pyfunction!(combine::has_only_zeros, module)?)?;
+    module.add_class::<storage::Storage>()?;
     module.add_class::<client::Client>()?;
     module.add_class::<client::RoundResult>()?;
     module.add_class::<tensors::MappedFile>()?;

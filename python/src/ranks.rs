@@ -28,11 +28,11 @@ impl RankArguments<'_> {
     }
 
     /// The parts can be read and written while the returned lease exists.
-    pub fn build_rank(&self) -> PyResult<(Rank, Lease<'_>)> {
-        let lease = self.parts.get().acquire_lease();
+    pub fn build_rank(&self) -> PyResult<(Rank, Lease)> {
+        let lease = Lease::default();
         let positions =
             self.positions.iter().cloned().map(|(tensor_shape, offsets)| PartPosition { tensor_shape, offsets });
-        let parts = lease.build_tensors().into_iter().zip(positions);
+        let parts = self.parts.get().build_tensors(&lease).into_iter().zip(positions);
         // SAFETY: `Collective.connect_ranks` keeps the socket open until the call returns.
         let listener = unsafe { BorrowedFd::borrow_raw(self.listener_descriptor) }.try_clone_to_owned()?.into();
         let (addresses, credentials) = (self.addresses.clone(), parse_arguments(&self.credentials)?);

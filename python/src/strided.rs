@@ -1,6 +1,7 @@
 //! Copies byte ranges, in row-major order, from and to a tensor with any strides.
 
 use std::io;
+use std::ops::Range;
 
 /// More rows than an L1 cache has ways would evict each other when their length is a power of two.
 const TILE_ROW_COUNT: usize = 8;
@@ -32,6 +33,10 @@ impl StridedMemory {
         memory
     }
 
+    pub fn add_offset(self, byte_count: usize) -> Self {
+        Self { address: self.address + byte_count, ..self }
+    }
+
     /// # Safety
     /// The tensor's elements must be allocated.
     pub unsafe fn read_bytes(&self, offset: usize, buffer: &mut [u8]) {
@@ -45,18 +50,17 @@ impl StridedMemory {
     /// Like `read_bytes`, but the kernel copies. A page that a truncation has removed from a mapped file then gives an
     /// error, where a load would raise SIGBUS. Each run costs a system call.
     pub fn read_mapped_bytes(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
-        let mut result = Ok(());
-        self.visit_runs(offset, buffer.len(), |run, index, iov_len| {
-            let destination = libc::iovec { iov_base: buffer[index..][..iov_len].as_mut_ptr().cast(), iov_len };
-            let source = libc::iovec { iov_base: run.cast(), iov_len };
+        self.try_visit_runs(offset, buffer.len(), |address, range| {
+            let iov_len = range.len();
+            let destination = libc::iovec { iov_base: buffer[range].as_mut_ptr().cast(), iov_len };
+            let source = libc::iovec { iov_base: std::ptr::with_exposed_provenance_mut(address), iov_len };
             // SAFETY: `destination` lies in `buffer`, and the kernel checks `source`.
             match unsafe { libc::process_vm_readv(libc::getpid(), &destination, 1, &source, 1, 0) } {
-                -1 => result = Err(io::Error::last_os_error()),
-                count if count as usize != iov_len => result = Err(io::ErrorKind::UnexpectedEof.into()),
-                _ => {}
+                -1 => Err(io::Error::last_os_error()),
+                count if count as usize != iov_len => Err(io::ErrorKind::UnexpectedEof.into()),
+                _ => Ok(()),
             }
-        });
-        result
+        })
     }
 
     /// # Safety
@@ -66,6 +70,22 @@ impl StridedMemory {
             // SAFETY: The run lies in the tensor, and `index + byte_count` in `bytes`.
             unsafe { copy_bytes(bytes.as_ptr().add(index), run, byte_count) }
         });
+    }
+
+    /// Calls `visit` with the address of each contiguous part of the range, and its indexes in the range, until it fails.
+    pub fn try_visit_runs<E>(
+        &self,
+        offset: usize,
+        byte_count: usize,
+        mut visit: impl FnMut(usize, Range<usize>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut outcome = Ok(());
+        self.visit_runs(offset, byte_count, |run, index, length| {
+            if outcome.is_ok() {
+                outcome = visit(run.addr(), index..index + length);
+            }
+        });
+        outcome
     }
 
     /// Calls `visit` with the address, the index in the range and the length of each contiguous part of the range.

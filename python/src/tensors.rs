@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{File, Metadata};
+use std::io;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,28 +11,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use pyo3::prelude::*;
 use pyo3::types::PyByteArray;
-use shardfold_client::{MemoryTensor, RangeSink, RangeSource};
+use shardfold_client::{MemoryTensor, RangeSink, RangeSource, WritableTensor};
 use shardfold_core::error::{Error, ErrorCode, Result};
 
 use crate::errors::convert_error;
+use crate::storage::{Elements, TensorView};
 use crate::strided::StridedMemory;
 use crate::undo_log::UndoLog;
-
-/// `shardfold._tensors.TensorView`. Equal views are tied.
-#[derive(FromPyObject, PartialEq, Eq, Hash)]
-struct TensorView {
-    dtype: String,
-    item_size: usize,
-    address: usize,
-    shape: Vec<u64>,
-    byte_strides: Vec<isize>,
-}
-
-impl TensorView {
-    fn build_memory(&self) -> StridedMemory {
-        StridedMemory::new(self.address, self.item_size, &self.shape, &self.byte_strides)
-    }
-}
 
 /// Where a download saves the old values of the tensors `names`.
 struct Backup {
@@ -125,7 +111,8 @@ impl TensorSet {
             let Some(backup) = self.backup.lock().take().filter(|_| should_restore) else { return Ok(()) };
             backup.log.replay_records(|index, offset, bytes| {
                 // SAFETY: The owner keeps the memory allocated, and the download has written the same range.
-                unsafe { self.views[index].1.build_memory().write_bytes(offset as usize, bytes) }
+                unsafe { self.views[index].1.open_elements().write_bytes(offset as usize, bytes) }
+                    .map_err(io::Error::other)
             })
         })?)
     }
@@ -142,33 +129,19 @@ impl TensorSet {
 }
 
 impl TensorSet {
-    pub fn acquire_lease(&self) -> Lease<'_> {
-        Lease { set: self, is_valid: Arc::new(RwLock::new(true)) }
-    }
-}
-
-/// Dropping the lease waits for running copies and fails later ones. The tasks of a cancelled call can outlive it, and
-/// must then touch no memory that Python uses or frees.
-pub struct Lease<'a> {
-    set: &'a TensorSet,
-    is_valid: Arc<RwLock<bool>>,
-}
-
-impl Lease<'_> {
-    /// Returns each tensor and the sink that overwrites it.
-    pub fn build_tensors(&self) -> Vec<(MemoryTensor, Arc<dyn RangeSink>)> {
-        let (mut memories, backup) = (HashMap::new(), self.set.backup.lock().clone());
-        let tensors = self.set.views.iter().enumerate().map(|(index, (name, view))| {
+    /// Returns each tensor and the sink that overwrites it. The caller holds the set until it drops `lease`.
+    pub fn build_tensors(&self, lease: &Lease) -> Vec<WritableTensor> {
+        let (mut memories, backup) = (HashMap::new(), self.backup.lock().clone());
+        let tensors = self.views.iter().enumerate().map(|(index, (name, view))| {
             let memory = memories.entry(view).or_insert_with(|| {
                 Arc::new(LeasedMemory {
-                    memory: view.build_memory(),
-                    mapped_file: self.set.mapped_file.clone(),
-                    is_valid: self.is_valid.clone(),
-                    is_modified: self.set.modified_flags[index].clone(),
+                    mapped_file: self.mapped_file.clone(),
+                    is_modified: self.modified_flags[index].clone(),
                     backup: backup
                         .as_ref()
                         .filter(|backup| backup.names.contains(name))
                         .map(|backup| (backup.clone(), index)),
+                    ..lease.opener.open_view(view)
                 })
             });
             let (name, dtype, shape) = (name.clone(), view.dtype.clone(), view.shape.clone());
@@ -178,16 +151,38 @@ impl Lease<'_> {
     }
 }
 
-impl Drop for Lease<'_> {
-    fn drop(&mut self) {
-        *self.is_valid.write() = false;
+/// Dropping the lease waits for running copies and fails later ones. The tasks of a cancelled call can outlive it, and
+/// must then touch no memory that Python uses or frees.
+#[derive(Default)]
+pub struct Lease {
+    pub opener: ViewOpener,
+}
+
+/// Opens views under a lease, from any thread.
+#[derive(Clone, Default)]
+pub struct ViewOpener {
+    has_ended: Arc<RwLock<bool>>,
+}
+
+impl ViewOpener {
+    /// The call that owns the lease keeps the memory of `view` allocated.
+    pub fn open_view(&self, view: &TensorView) -> LeasedMemory {
+        let (elements, has_ended) = (view.open_elements(), self.has_ended.clone());
+        LeasedMemory { elements, mapped_file: None, has_ended, is_modified: Arc::default(), backup: None }
     }
 }
 
-struct LeasedMemory {
-    memory: StridedMemory,
+impl Drop for Lease {
+    fn drop(&mut self) {
+        // A running copy from or to a device needs the GIL.
+        Python::attach(|py| py.detach(|| *self.opener.has_ended.write() = true));
+    }
+}
+
+pub struct LeasedMemory {
+    elements: Elements,
     mapped_file: Option<MappedFile>,
-    is_valid: Arc<RwLock<bool>>,
+    has_ended: Arc<RwLock<bool>>,
     is_modified: Arc<AtomicBool>,
     /// With the index of this view.
     backup: Option<(Arc<Backup>, usize)>,
@@ -195,20 +190,27 @@ struct LeasedMemory {
 
 impl LeasedMemory {
     fn lock_lease(&self) -> Result<RwLockReadGuard<'_, bool>> {
-        let guard = Some(self.is_valid.read()).filter(|is_valid| **is_valid);
+        let guard = Some(self.has_ended.read()).filter(|has_ended| !**has_ended);
         guard.ok_or_else(|| Error::new(ErrorCode::InvalidArgument, "the call that passed these tensors has ended"))
+    }
+
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8], may_block: bool) -> Result<bool> {
+        let _guard = self.lock_lease()?;
+        if let Some(file) = &self.mapped_file {
+            return file.read_range(self.elements.get_memory(), offset as usize, buffer).map(|()| true);
+        }
+        // SAFETY: The call that owns a valid lease keeps the memory allocated.
+        unsafe { self.elements.read_bytes(offset as usize, buffer, may_block) }
     }
 }
 
 impl RangeSource for LeasedMemory {
     fn read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        let _guard = self.lock_lease()?;
-        if let Some(file) = &self.mapped_file {
-            return file.read_range(&self.memory, offset as usize, buffer);
-        }
-        // SAFETY: A valid lease borrows the `TensorSet`, whose owner keeps the memory allocated.
-        unsafe { self.memory.read_bytes(offset as usize, buffer) };
-        Ok(())
+        self.read_bytes(offset, buffer, true).map(drop)
+    }
+
+    fn try_read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
+        self.read_bytes(offset, buffer, false)
     }
 
     fn check_unchanged(&self) -> Result<()> {
@@ -222,7 +224,7 @@ impl RangeSink for LeasedMemory {
         if let Some((backup, index)) = &self.backup {
             let mut old_bytes = vec![0; bytes.len()];
             // SAFETY: As for reading.
-            unsafe { self.memory.read_bytes(offset as usize, &mut old_bytes) };
+            unsafe { self.elements.read_bytes(offset as usize, &mut old_bytes, true) }?;
             if old_bytes != bytes
                 && let Err(error) = backup.log.append_record(*index, offset, &old_bytes)
             {
@@ -236,11 +238,10 @@ impl RangeSink for LeasedMemory {
         }
         self.is_modified.store(true, Ordering::Relaxed);
         // SAFETY: As for reading. `HostTensors` has checked that a target is writable.
-        unsafe { self.memory.write_bytes(offset as usize, bytes) };
-        Ok(())
+        unsafe { self.elements.write_bytes(offset as usize, bytes) }
     }
 
     fn is_blocking(&self) -> bool {
-        self.backup.is_some()
+        self.backup.is_some() || self.elements.is_blocking()
     }
 }

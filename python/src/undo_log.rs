@@ -32,7 +32,7 @@ impl UndoLog {
     }
 
     /// Passes the records to `restore`, newest first: a range can be written twice, and tensors can overlap.
-    pub fn replay_records(&self, mut restore: impl FnMut(usize, u64, &[u8])) -> io::Result<()> {
+    pub fn replay_records(&self, mut restore: impl FnMut(usize, u64, &[u8]) -> io::Result<()>) -> io::Result<()> {
         let (mut end_offset, mut trailer, mut bytes) = (*self.end_offset.lock(), Trailer::default(), Vec::new());
         while end_offset > 0 {
             end_offset -= size_of::<Trailer>() as u64;
@@ -41,7 +41,7 @@ impl UndoLog {
             end_offset -= byte_count;
             bytes.resize(byte_count as usize, 0);
             self.file.read_exact_at(&mut bytes, end_offset)?;
-            restore(tensor_index as usize, offset, &bytes);
+            restore(tensor_index as usize, offset, &bytes)?;
         }
         Ok(())
     }

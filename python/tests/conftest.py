@@ -4,6 +4,7 @@ import multiprocessing
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 
 import pytest
 from support import CONTEXT, SITES, build_model, run_rank
@@ -28,7 +29,8 @@ def cluster(
     yield session_cluster
     operator = session_cluster.connect_operator()
     if live_round := operator.get_status()["live_round"]:
-        operator.abort_round(live_round["summary"]["round"])
+        with suppress(shardfold.RefusedError):  # The upload of a cancelled call can have completed it since.
+            operator.abort_round(live_round["summary"]["round"])
 
 
 @pytest.fixture

@@ -84,14 +84,14 @@ def test_invalid_options_are_refused(operator):
 
 
 @pytest.mark.parametrize("max_staleness", [0, 1])
-def test_site_loop_commits_each_rounded_delta_once(max_staleness):
+def test_site_loop_without_error_feedback_commits_each_rounded_delta_once(max_staleness):
     vector, generator, deltas = np.zeros(1001, np.float32), np.random.default_rng(0), []
     with shardfold.LocalCluster(vector, [1], aggregators=2, coordinators=1) as cluster:
         operator = cluster.connect_operator()
         operator.publish(vector)
         options = {"optimizer": SUM_OF_DELTAS, "update_dtype": "mxfp4", "max_staleness": max_staleness}
         operator.set_schedule(0.01, base="latest", min_sites=1, cutoff="1h", deadline="2h", **options)
-        with shardfold.SiteLoop(cluster.connect_site(1), vector, last_round=5) as loop:
+        with shardfold.SiteLoop(cluster.connect_site(1), vector, last_round=5, error_feedback=False) as loop:
             for _ in loop:
                 # Sums of these integers are exact, so each delta is known.
                 deltas.append(generator.integers(-1000, 1000, vector.size).astype(np.float32))

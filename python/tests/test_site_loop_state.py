@@ -174,7 +174,7 @@ def test_unchanged_update_is_raised_and_its_round_takes_the_next(cluster, operat
         with pytest.raises(shardfold.UnchangedUpdateError, match="allow_unchanged=True"):
             for _ in loop:
                 loop.submit()
-        assert [path.name for path in tmp_path.glob("*/*")] == ["lock"]
+        assert [path.name for path in tmp_path.glob("*/*") if not path.match("buffer-*")] == ["lock"]
         for _ in loop:
             loop.model += NEW_DELTA
             loop.submit()

@@ -6,13 +6,14 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any, NamedTuple
 
 from shardfold._sharding import Shards
+from shardfold._site_loop.buffers import BufferPool
 from shardfold._site_loop.copies import (
     append_copies,
     describe_positions,
     find_resharded_copies,
     separate_copies,
 )
-from shardfold._site_loop.model import LocalModel, copy_values, describe_tensor
+from shardfold._site_loop.model import LocalModel
 from shardfold._site_loop.worker import Worker
 from shardfold._tensors import check_skipped_memory
 from shardfold.errors import RefusedError
@@ -41,6 +42,7 @@ class Downloader:
     def __init__(
         self,
         worker: Worker,
+        pool: BufferPool,
         tied: Mapping[str, str],
         skip_frozen: bool,
         first_digest: str | None,
@@ -48,6 +50,7 @@ class Downloader:
         on_change: Callable[[], None],
     ) -> None:
         self._worker = worker
+        self._pool = pool
         self._tied = tied
         self._skip_frozen = skip_frozen
         self.first_digest = first_digest
@@ -109,23 +112,24 @@ class Downloader:
         result, local_description = result.add_ties(copies), separate_copies(description, copies)
         model = LocalModel(shards, local_description, self._tied)
         specs = append_copies(json.loads(result.encode_tensor_specs()), copies)
-        buffers = model.allocate_buffers(specs, has_frozen, may_round_frozen=self._skip_frozen)
-        # What a download overwrites is its reference.
-        for name, values in previous.tensors.items() if previous else ():
-            if name in buffers and describe_tensor(name, values) == describe_tensor(name, buffers[name]):
-                copy_values(buffers[name], values)
+        buffers = model.allocate_buffers(self._pool, specs, has_frozen, may_round_frozen=self._skip_frozen)
+        targets = Shards(buffers, buffers.parts)
+        # What a download reads from its target is its reference.
+        for name, view in previous.tensors.items() if previous else ():
+            if name in buffers and view._replace(storage=buffers[name].storage) == buffers[name]:
+                targets[name] = buffers[name]._replace(reference=view.storage)
 
         def check_frozen_tensors() -> None:
             model.check_frozen_shapes()
             if self._skip_frozen:
                 check_skipped_memory(shards, description)
 
-        with client._start_collective(buffers, group) as collective:
+        with client._start_collective(targets, group) as collective:
             if collective:
                 collective.exchange.gather_results("the check of frozen tensors", check_frozen_tensors)
             else:
                 check_frozen_tensors()
-            client._write_result(result, buffers, collective, **self._options)
+            client._write_result(result, targets, collective, **self._options)
         opened_at_ms = client.get_round(result.round)["opened_at_ms"]
         return Base(result.round, opened_at_ms, description, buffers, local_description)
 

@@ -3,8 +3,9 @@
 import secrets
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from functools import partial
 from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias, Union
@@ -13,8 +14,10 @@ from shardfold._arguments import Rate, convert_weight
 from shardfold._progress import ProgressOption
 from shardfold._ranks import Collective
 from shardfold._sharding import Shards, find_group, select_shards
+from shardfold._site_loop.buffers import BufferPool
 from shardfold._site_loop.copies import check_tied_copies
 from shardfold._site_loop.downloader import Base, Downloader
+from shardfold._site_loop.feedback import ErrorFeedback
 from shardfold._site_loop.frozen import FrozenTensors
 from shardfold._site_loop.model import LocalModel, omit_statistics
 from shardfold._site_loop.rounds import (
@@ -35,6 +38,7 @@ from shardfold._site_loop.sources import (
     list_sources,
     load_state_dict,
 )
+from shardfold._site_loop.staging import UpdateBuilder
 from shardfold._site_loop.training import TrainingCheck
 from shardfold._site_loop.updates import FROZEN_DIGEST_NAME, PendingUpdate, UpdateHeader, UpdateStore
 from shardfold._site_loop.uploader import Uploader
@@ -80,6 +84,8 @@ class SiteLoop:
     The loop ends after `last_round`. Leaving the block without an exception waits for the uploads.
 
     `state_directory` keeps each update until its outcome is known, so that a restarted site resumes it.
+    The loop then keeps its copies of the model there too, except for one in memory. `low_memory` saves that.
+    `error_feedback` adds what a narrow round's rounding has removed from a delta to the next one.
     `resize` gets the cluster's model when `model` does not match it, and changes `model` or returns another.
     `apply_pending` adds the site's own deltas that `base` does not include yet to the loaded values.
     `allow_unchanged` submits tensors that the iteration did not change, which are otherwise refused.
@@ -93,6 +99,10 @@ class SiteLoop:
         model: SiteModel,
         *,
         state_directory: FilePath | None = None,
+        # Saves one copy of the rank's shard. It is off because training then pauses for the disk: turn it on
+        # if host memory cannot hold that copy. See journal/site-memory.md.
+        low_memory: bool = False,
+        error_feedback: bool = True,
         last_round: int | None = None,
         resize: Callable[[ModelDescription], SiteModel | None] | None = None,
         apply_pending: bool = True,
@@ -106,11 +116,15 @@ class SiteLoop:
     ) -> None:
         if client.site is None:
             raise build_argument_error(f"{client.profile} is an operator's profile; SiteLoop needs a site's")
+        if low_memory and state_directory is None:
+            raise build_argument_error("low_memory=True needs a state_directory for the loop's copies")
         self.model = model
         self.receipts: list[Receipt] = []
         """One for each update that the loop has seen committed."""
         self._client, self._site = client, client.site
         self._state_directory = state_directory
+        self._low_memory = low_memory
+        self._error_feedback = error_feedback
         self._last_round = last_round
         self._resize = resize
         self._apply_pending = apply_pending
@@ -137,7 +151,6 @@ class SiteLoop:
         # The round of an iteration that has not submitted, until the site has declined it.
         self._unsubmitted_round: int | None = None
         self._may_hold_statistics = False
-        self._frozen = FrozenTensors()
         self._training_check = TrainingCheck(self._allow_stale_optimizer)
         self._resized_origin: int | None = None
         loop_id = self._loop_id = self._agree_on_loop_id()
@@ -150,15 +163,30 @@ class SiteLoop:
             worker = Worker(self._client, self._group, f"{loop_id}/upload")
             self._store = self._open_store(cleanup)
             upload_options = {**options, "allow_unchanged": self._allow_unchanged}
-            self._uploader = Uploader(worker, self._store, self._last_round, upload_options, on_change)
+            pool = self._store.pool if self._store else BufferPool()
+            cleanup.callback(self._release_buffers, pool)
+            self._frozen, saves = FrozenTensors(pool), ThreadPoolExecutor(1, "shardfold-save")
+            feedback = ErrorFeedback(
+                worker,
+                self._store,
+                pool,
+                self._tied,
+                is_enabled=self._error_feedback,
+                allow_unchanged=self._allow_unchanged,
+            )
+            self._uploader = Uploader(
+                worker, self._store, saves, feedback, self._last_round, upload_options, on_change
+            )
             cleanup.callback(self._uploader.close)
+            self._builder = UpdateBuilder(pool, saves, is_staged=bool(self._store) and not self._low_memory)
+            cleanup.callback(self._builder.close)
             for update in self._uploader.restore_updates():
                 logger.info("Resuming the update that was trained from round %d", update.header.base)
                 self._uploads.append((update, self._uploader.start_upload(update, is_saved=True)))
             self._serial = max((update.header.serial for update, _ in self._uploads), default=0)
             worker = Worker(self._client, self._group, f"{loop_id}/download")
             self._downloader = Downloader(
-                worker, self._tied, self._skip_frozen, self._read_frozen_digest(), options, on_change
+                worker, pool, self._tied, self._skip_frozen, self._read_frozen_digest(), options, on_change
             )
             cleanup.callback(self._downloader.close)
             self._start_download()
@@ -173,6 +201,11 @@ class SiteLoop:
             if self._unsubmitted_round and exception_class is None and self._worker.rank == 0:
                 with suppress(RefusedError, AbortedError, UnavailableError):
                     self._client.decline_round(self._unsubmitted_round)
+
+    def _release_buffers(self, pool: BufferPool) -> None:
+        self._base, self._committed_updates, self._frozen = None, [], FrozenTensors(pool)
+        self._uploads.clear()
+        pool.clear_allocations()
 
     def __iter__(self) -> Iterator[int]:
         if self._cleanup is None:
@@ -213,9 +246,10 @@ class SiteLoop:
         base, (kind, parents) = self._base, self._iteration
         model = self._worker.run_locally("the check of the training", lambda: self._check_training(base))
         check_tied_copies(self._worker, model)
+        list_deltas = partial(self._list_deltas, parents)
         tensors = self._worker.run_locally(
             "the copy of the update",
-            lambda: model.build_update(base.tensors, self._list_deltas(parents), kind == "deltas"),
+            lambda: self._builder.build_update(model, base.tensors, list_deltas, kind == "deltas"),
         )
         self._training_check.end_iteration()
         self._serial, self._iteration, self._unsubmitted_round = self._serial + 1, None, None
@@ -248,7 +282,11 @@ class SiteLoop:
         with worker.exchange.reserve_channel():
             collective = Collective({}, worker.exchange, self._client._get_native().owner_id)
             collective.check_equal_arguments(
-                "loop", lambda: f"skip_frozen={self._skip_frozen}, allow_unchanged={self._allow_unchanged}"
+                "loop",
+                lambda: (
+                    f"skip_frozen={self._skip_frozen}, allow_unchanged={self._allow_unchanged}, "
+                    f"error_feedback={self._error_feedback}"
+                ),
             )
             worker.exchange.share_credentials()  # It uses the group, which other threads must not.
             return worker.exchange.gather_results("the start of a loop", lambda: secrets.token_hex(8))[0]
@@ -308,6 +346,7 @@ class SiteLoop:
                 name = f"rank-{self._worker.rank}-of-{self._worker.rank_count}"
                 stores.append(UpdateStore(Path(self._state_directory, name).absolute()))
                 cleanup.callback(stores[0].close)
+                stores[0].delete_abandoned_buffers(self._worker.rank_count)
 
         self._worker.run_on_all_ranks("the opening of state_directory", open_directory)
         return stores[0] if stores else None
@@ -498,16 +537,19 @@ class SiteLoop:
 
     def _list_deltas(self, parents: list[PendingUpdate]) -> list[Shards]:
         """A round that can hold its running statistics needs their deltas to start from the base alone."""
-        deltas = [parent.tensors for parent in parents]
+        deltas: list[Shards] = [parent.tensors for parent in parents]
         return list(map(omit_statistics, deltas)) if self._may_hold_statistics else deltas
 
-    def _load_values(self, base: Base, values: Mapping[str, Any], deltas: list[Shards]) -> LocalModel:
-        """Returns the model's tensors after the load."""
+    def _load_values(
+        self, base: Base, values: Mapping[str, Any], deltas: list[Shards], kind: UpdateKind | None = None
+    ) -> LocalModel:
+        """Returns the model's tensors after the load. An iteration passes the `kind` of its update."""
         tensors = list_model_tensors(self._get_source())
         reshard_fsdp2_modules(tensors)
         model = LocalModel(select_shards(tensors), base.local_description, self._tied)
         self._training_check.record_previous_values(model.select_tensors(base.tensors))
-        model.load_values(values, deltas)
+        start = self._builder.reserve_start(model, base.tensors, kind == "deltas") if kind else {}
+        model.load_values(values, deltas, start)
         if not self._has_temporary_tensors:
             return model
         load_state_dict(self._get_source(), tensors)
@@ -532,10 +574,11 @@ class SiteLoop:
             ],
         )
         parents = [update for update, *flags in zip(updates, *flags_by_rank, strict=True) if all(flags)]
-        values, deltas = {**self._frozen.buffers, **base.tensors}, self._list_deltas(parents)
+        values = {**self._frozen.buffers, **base.tensors}
 
         def load_and_detect_changes() -> bool:
-            model = self._load_values(base, values, deltas)
+            deltas = self._list_deltas(parents)
+            model = self._load_values(base, values, deltas, kind)
             model.check_shared_memory(values, deltas)
             if self._has_temporary_tensors and (
                 names := model.list_different_names(model.compute_expected_checksums(values, values, deltas))
@@ -554,6 +597,7 @@ class SiteLoop:
                 self._has_temporary_tensors = self._detect_temporary_tensors(base, values)
             if not any(self._worker.run_on_all_ranks("the load of the model", load_and_detect_changes)):
                 self._iteration = kind, parents
+                self._builder.start_iteration(base.tensors, partial(self._list_deltas, parents))
                 return base
             logger.warning("Training changed frozen tensors; downloading them again, and keeping a copy")
         except LayoutMismatchError as error:

@@ -1,25 +1,21 @@
-"""Moves values between the site's model and buffers in host memory. A buffer has its tensor's library."""
+"""Moves values between the site's model and the loop's buffers."""
 
-import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
 from typing import Any
 
 from shardfold._sharding import Shards
+from shardfold._site_loop.buffers import BufferPool, Buffers
+from shardfold._site_loop.passes import Job, Pass
 from shardfold._tensors import (
-    allocate_array,
-    allocate_torch_tensor,
+    TensorView,
     build_sharing_error,
     check_torch_tensor,
-    compute_checksum,
     convert_dtype,
     convert_read_errors,
-    convert_write_errors,
     find_shared_groups,
-    get_library_dtype,
     identify_memory,
     is_instance,
-    is_on_device,
 )
 from shardfold._ties import index_specs
 from shardfold.errors import LayoutMismatchError, build_argument_error
@@ -28,8 +24,6 @@ from shardfold.views import ModelDescription, TensorSpec
 FLOAT_DTYPES = ("F16", "BF16", "F32", "F64")
 VARIANCE_SUFFIXES = ("running_var", "moving_variance")
 STATISTICS_SUFFIXES = ("running_mean", "moving_mean", *VARIANCE_SUFFIXES)
-# Temporaries of this size stay in the cache, and the allocator reuses them without page faults.
-BLOCK_ELEMENT_COUNT = 1 << 18
 
 
 def is_torch_tensor(tensor: Any) -> bool:
@@ -46,6 +40,11 @@ def describe_tensor(name: str, tensor: Any) -> TensorSpec:
     return {"name": name, "dtype": dtype, "shape": list(tensor.shape), "is_averaged": dtype in FLOAT_DTYPES}
 
 
+def describe_view(name: str, view: TensorView) -> TensorSpec:
+    dtype = view.dtype
+    return {"name": name, "dtype": dtype, "shape": list(view.shape), "is_averaged": dtype in FLOAT_DTYPES}
+
+
 def build_change_error(name: str, change: str) -> LayoutMismatchError:
     message = (
         f"the model's tensor {name!r} {change} since the download; restore it before submit and the next "
@@ -54,55 +53,22 @@ def build_change_error(name: str, change: str) -> LayoutMismatchError:
     return LayoutMismatchError(message, "layout_mismatch")
 
 
-def allocate_buffer(spec: TensorSpec, is_torch: bool) -> Any:
-    return allocate_torch_tensor(spec) if is_torch else allocate_array(spec)
-
-
-def convert_tensor(tensor: Any, dtype_name: str = "float32", *, copy: bool = False) -> Any:
-    """Returns the values in row-major order in host memory."""
-    if is_torch_tensor(tensor):
-        import torch
-
-        return tensor.detach().cpu().to(getattr(torch, dtype_name), copy=copy and tensor.is_cpu).contiguous()
-    import numpy as np
-
-    return np.asarray(tensor).astype(dtype_name, order="C", copy=copy)
-
-
-def copy_values(target: Any, values: Any) -> None:
-    if is_torch_tensor(target):
-        target.detach().copy_(values.detach())
-    else:
-        target[...] = values
-
-
-def iterate_blocks(shape: Sequence[int]) -> Iterator[tuple[Any, ...]]:
-    """Yields subscripts that divide a tensor into blocks of at most `BLOCK_ELEMENT_COUNT` elements."""
-    if math.prod(shape) <= BLOCK_ELEMENT_COUNT:
-        yield (...,)
-    elif row_count := BLOCK_ELEMENT_COUNT // math.prod(shape[1:]):
-        yield from ((slice(start, start + row_count),) for start in range(0, shape[0], row_count))
-    else:
-        yield from ((row, *block) for row in range(shape[0]) for block in iterate_blocks(shape[1:]))
-
-
 def omit_statistics(delta: Shards) -> Shards:
     return Shards(
         {name: delta[name] for name in delta if not name.endswith(STATISTICS_SUFFIXES)}, delta.parts
     )
 
 
-def sum_blocks(terms: Sequence[Any], block: tuple[Any, ...]) -> Any:
-    total = terms[0][block]
-    for term in terms[1:]:
-        total = convert_tensor(total) + convert_tensor(term[block])
-    return total
-
-
-def convert_blocks(terms: Sequence[Any], dtype_name: str) -> Iterator[Any]:
-    """Yields the sum of `terms` in contiguous blocks of host memory."""
-    terms = [term.cpu() if is_on_device(term) else term for term in terms]
-    return (convert_tensor(sum_blocks(terms, block), dtype_name) for block in iterate_blocks(terms[0].shape))
+def build_sum_job(
+    name: str,
+    base: Mapping[str, Any],
+    deltas: Sequence[Shards],
+    targets: list[TensorView],
+    dtype: str,
+    trained: TensorView | None = None,
+) -> Job:
+    terms = [base[name], *(delta[name] for delta in deltas if name in delta)]
+    return Job(targets, terms, dtype, trained, name.endswith(VARIANCE_SUFFIXES))
 
 
 class LocalModel:
@@ -134,14 +100,15 @@ class LocalModel:
         }
 
     def allocate_buffers(
-        self, result_specs: Sequence[TensorSpec], has_frozen: bool, may_round_frozen: bool
+        self, pool: BufferPool, result_specs: Sequence[TensorSpec], has_frozen: bool, may_round_frozen: bool
     ) -> Shards:
         """Returns a download's target. It has the local names and shapes, so the download checks them."""
         dtypes = {spec["name"]: spec["dtype"] for spec in result_specs}
-        buffers = {}
+        updated_specs: list[TensorSpec] = []
+        frozen_specs: list[TensorSpec] = []
         for stored_name, (name, *_) in self._local_names.items():
             if has_frozen or stored_name not in self.frozen_names:
-                spec = self._local_specs[name].copy()
+                spec: TensorSpec = {**self._local_specs[name], "name": stored_name}
                 model_dtype = self._get_spec(stored_name)["dtype"]
                 is_wider = spec["dtype"] in ("F32", "F64") and model_dtype in ("F16", "BF16", "F32")
                 is_rounded = (
@@ -151,9 +118,9 @@ class LocalModel:
                 )
                 if is_wider or is_rounded or spec["dtype"] == model_dtype:
                     spec["dtype"] = dtypes.get(stored_name, spec["dtype"])
-                with convert_read_errors(name):
-                    buffers[stored_name] = allocate_buffer(spec, is_torch_tensor(self._shards[name]))
-        return Shards(buffers, self.parts)
+                (frozen_specs if stored_name in self.frozen_names else updated_specs).append(spec)
+        frozen = pool.allocate_buffers(frozen_specs, self.parts, is_reusable=False) if frozen_specs else {}
+        return Shards({**pool.allocate_buffers(updated_specs, self.parts), **frozen}, self.parts)
 
     def has_frozen_tensors(self) -> bool:
         return not self.frozen_names.isdisjoint(self._local_names)
@@ -186,26 +153,23 @@ class LocalModel:
                     raise build_change_error(name, change)
                 if is_torch_tensor(tensor):
                     check_torch_tensor(name, tensor.detach())
+                dtype = self._local_specs[name]["dtype"]
+                if dtype != buffer.dtype and not {dtype, buffer.dtype} <= set(FLOAT_DTYPES):
+                    raise build_change_error(name, f"has changed its dtype from {buffer.dtype} to {dtype}")
         return tensors
 
-    def load_values(self, base: Mapping[str, Any], deltas: Sequence[Shards] = ()) -> None:
-        """Sets the tensors that `base` has to `base` plus `deltas`."""
-        tensors = self.select_tensors(base)
+    def load_values(
+        self, base: Mapping[str, Any], deltas: Sequence[Shards] = (), start: Mapping[str, TensorView] = {}
+    ) -> None:
+        """Sets the tensors that `base` has to `base` plus `deltas`. `start` also gets those that it has."""
+        tensors, work = self.select_tensors(base), Pass()
         for stored_name in base:
             names = self._local_names[stored_name]
-            terms = self._list_terms(stored_name, base, deltas)
-            values = terms[0]
-            if len(terms) > 1:
-                with convert_write_errors(names[0]):
-                    values = tensors[names[0]]
-                    if is_on_device(values):
-                        values = allocate_torch_tensor(self._local_specs[names[0]])
-                    for block in iterate_blocks(values.shape):
-                        copy_values(values[block], sum_blocks(terms, block))
             for name in {self._memories[name]: name for name in reversed(names)}.values():
-                if tensors[name] is not values:
-                    with convert_write_errors(name):
-                        copy_values(tensors[name], values)
+                targets = [work.view_target(name, tensors[name])]
+                targets += [start[stored_name]] if name == names[0] and stored_name in start else []
+                work.jobs.append(self._build_start_job(stored_name, base, deltas, targets, targets[0].dtype))
+        work.run_jobs()
 
     def check_shared_memory(self, base: Mapping[str, Any], deltas: Sequence[Shards]) -> None:
         """Fails if `load_values` has overwritten one stored tensor with another."""
@@ -221,21 +185,17 @@ class LocalModel:
         self, stored_names: Iterable[str], base: Mapping[str, Any], deltas: Sequence[Shards] = ()
     ) -> dict[str, int]:
         """Returns the checksums that the tensors have after `load_values(base, deltas)`."""
-        return {
-            name: compute_checksum(self._convert_blocks(name, self._list_terms(name, base, deltas)))
-            for name in stored_names
-        }
+        names, work = list(stored_names), Pass()
+        work.jobs = [self._build_start_job(name, base, deltas, [], self._get_dtype(name)) for name in names]
+        return dict(zip(names, work.run_jobs(has_checksums=True).by_job, strict=True))
 
     def list_different_names(self, checksums: Mapping[str, int]) -> list[str]:
         """Returns the stored names of which a local tensor does not have its checksum."""
-        return [
-            stored_name
-            for stored_name, checksum in checksums.items()
-            if any(
-                self._compute_checksum(stored_name, name) != checksum
-                for name in self._get_local_names(stored_name)
-            )
+        pairs = [
+            (stored_name, name) for stored_name in checksums for name in self._get_local_names(stored_name)
         ]
+        results = zip(pairs, self._compute_checksums(pairs), strict=True)
+        return list({name: None for (name, _), checksum in results if checksum != checksums[name]})
 
     def list_copied_names(self) -> list[str]:
         """Returns the updated tensors that have a copy here, under another name and in other memory."""
@@ -248,59 +208,73 @@ class LocalModel:
 
     def summarize_shards(self, stored_names: Iterable[str]) -> list[tuple[str, str, str, int]]:
         """Returns the stored name, name, position and checksum of each local tensor."""
+        pairs = [(stored, name) for stored in stored_names for name in self._local_names.get(stored, ())]
         return [
-            (
-                stored_name,
-                name,
-                str(self._shards.parts.get(name)),
-                self._compute_checksum(stored_name, name),
-            )
-            for stored_name in stored_names
-            for name in self._local_names.get(stored_name, ())
+            (stored_name, name, str(self._shards.parts.get(name)), checksum)
+            for (stored_name, name), checksum in zip(pairs, self._compute_checksums(pairs), strict=True)
         ]
 
-    def build_update(self, base: Shards, deltas: Sequence[Shards], is_delta: bool) -> Shards:
-        """Returns a copy of the tensors, or their change since `load_values(base, deltas)`."""
-        update = {}
-        for stored_name in base:
-            with convert_read_errors(self._local_names[stored_name][0]):
-                update[stored_name] = self._build_buffer(stored_name, base, deltas, is_delta)
-        return Shards(update, self.parts)
+    def list_update_specs(self, base: Shards) -> list[TensorSpec]:
+        return [
+            {**self._get_spec(name), "name": name, "shape": list(view.shape)} for name, view in base.items()
+        ]
 
-    def _build_buffer(self, stored_name: str, base: Shards, deltas: Sequence[Shards], is_delta: bool) -> Any:
-        name = self._local_names[stored_name][0]
-        tensor, spec = self._shards[name], self._get_spec(stored_name)
-        if not (is_delta and spec["is_averaged"]):
-            return convert_tensor(tensor, get_library_dtype(spec), copy=True)
-        terms, dtype_name = (
-            self._list_terms(stored_name, base, deltas),
-            get_library_dtype(self._local_specs[name]),
-        )
-        tensor = tensor.cpu() if is_on_device(tensor) else tensor
-        delta = allocate_buffer({**spec, "shape": list(tensor.shape)}, is_torch_tensor(tensor))
-        for block in iterate_blocks(tensor.shape):
-            start = convert_tensor(sum_blocks(terms, block), dtype_name)
-            copy_values(delta[block], convert_tensor(tensor[block]) - convert_tensor(start))
-        return delta
+    def list_start_names(self, specs: Sequence[TensorSpec]) -> list[str]:
+        """Returns the tensors whose buffer in an update has the dtype to hold their loaded values."""
+        return [
+            spec["name"]
+            for spec in specs
+            if spec["is_averaged"] and spec["dtype"] == self._get_dtype(spec["name"])
+        ]
 
-    def _list_terms(self, stored_name: str, base: Mapping[str, Any], deltas: Sequence[Shards]) -> list[Any]:
-        is_averaged = self._get_spec(stored_name)["is_averaged"]
-        changes = [delta[stored_name] for delta in deltas if is_averaged and stored_name in delta]
-        terms = [base[stored_name], *changes]
-        if len(terms) == 1 or not stored_name.endswith(VARIANCE_SUFFIXES):
-            return terms
-        # As on the cluster, a delta that would make a variance negative is left out.
-        variance, *changes = map(convert_tensor, terms)
-        for change in changes:
-            variance = convert_tensor(variance + change * (variance + change >= 0))
-        return [variance]
+    def write_update(
+        self,
+        update: Buffers,
+        base: Shards,
+        deltas: Sequence[Shards],
+        start: Mapping[str, TensorView],
+        is_delta: bool,
+    ) -> None:
+        """Copies the tensors, or computes their change since `load_values(base, deltas, start)`."""
+        work = Pass()
+        for stored_name, target in update.items():
+            name = self._local_names[stored_name][0]
+            trained = work.view_source(name, self._shards[name])
+            if not (is_delta and self._get_spec(stored_name)["is_averaged"]):
+                job = Job([target], [trained], target.dtype)
+            elif stored_name in start and start[stored_name].dtype == trained.dtype:
+                job = Job([target], [start[stored_name]], target.dtype, trained)
+            else:
+                job = self._build_start_job(stored_name, base, deltas, [target], target.dtype, trained)
+            work.jobs.append(job)
+        has_checksum = update.file is not None
+        checksum = work.run_jobs(has_checksum).total
+        update.checksum = checksum if has_checksum else None
 
-    def _convert_blocks(self, stored_name: str, terms: Sequence[Any]) -> Iterator[Any]:
-        return convert_blocks(terms, get_library_dtype(self._local_specs[self._local_names[stored_name][0]]))
+    def _build_start_job(
+        self,
+        stored_name: str,
+        base: Mapping[str, Any],
+        deltas: Sequence[Shards],
+        targets: list[TensorView],
+        dtype: str,
+        trained: TensorView | None = None,
+    ) -> Job:
+        deltas = deltas if self._get_spec(stored_name)["is_averaged"] else ()
+        return build_sum_job(stored_name, base, deltas, targets, dtype, trained)
 
-    def _compute_checksum(self, stored_name: str, name: str) -> int:
-        with convert_read_errors(name):
-            return compute_checksum(self._convert_blocks(stored_name, [self._shards[name]]))
+    def _compute_checksums(self, pairs: Sequence[tuple[str, str]]) -> list[int]:
+        """Takes stored names with local names. A tied copy is converted to the dtype of the first."""
+        work = Pass()
+        for stored_name, name in pairs:
+            tensor = self._shards[name]
+            if is_torch_tensor(tensor):
+                check_torch_tensor(name, tensor.detach())
+            work.jobs.append(Job([], [work.view_source(name, tensor)], self._get_dtype(stored_name)))
+        return work.run_jobs(has_checksums=True).by_job
+
+    def _get_dtype(self, stored_name: str) -> str:
+        return self._local_specs[self._local_names[stored_name][0]]["dtype"]
 
     def _get_local_names(self, stored_name: str) -> list[str]:
         if stored_name not in self._local_names:

@@ -117,6 +117,18 @@ def has_valid_start(client: Client, header: UpdateHeader, newest_round: int, bas
     return all(view["round"] in bases for view in views if view["state"] == "committed" and view["accepted"])
 
 
+def find_last_contribution(client: Client, view: RoundView, min_round: int) -> RoundView | None:
+    """Returns the newest round from `min_round` on that includes the site, among those that `view` continues.
+
+    A rollback has its target as its base, and a publish has none.
+    """
+    while (view["base"] or 0) >= min_round and (base := find_round(client, view["base"] or 0)):
+        if base["kind"] == "average" and base["accepted"]:
+            return base
+        view = base
+    return None
+
+
 class Forecast(NamedTuple):
     """The round that a site's next update will enter, and the committed bases that it will accept."""
 

@@ -3,16 +3,22 @@
 import fcntl
 import json
 import os
+import re
 import zlib
-from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, suppress
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
-from shardfold._sharding import Part, Shards
-from shardfold._site_loop.model import allocate_buffer, describe_tensor, is_torch_tensor
-from shardfold._tensors import compute_checksum, view_bytes
+from shardfold import _native
+from shardfold._site_loop.buffers import (
+    BufferFile,
+    BufferPool,
+    Buffers,
+    convert_file_errors,
+    count_bytes,
+    decode_line,
+)
 from shardfold.errors import InvalidInputError
 from shardfold.views import UpdateKind
 
@@ -48,7 +54,8 @@ class UpdateHeader:
 @dataclass
 class PendingUpdate:
     header: UpdateHeader
-    tensors: Shards
+    tensors: Buffers
+    """The save replaces buffers in memory with those of its file."""
 
 
 class DamagedUpdateError(Exception):
@@ -63,21 +70,130 @@ def compute_header_checksum(fields: dict[str, Any]) -> int:
     return zlib.crc32(json.dumps(fields, sort_keys=True).encode())
 
 
-class UpdateStore:
-    """One rank's updates, as `SERIAL.tensors` and `SERIAL.json`. An update exists once the latter does.
+def sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def replace_file(path: Path, content: bytes) -> None:
+    temporary_path = path.with_name(f"{path.name}.partial")
+    with convert_file_errors(path.parent):
+        temporary_path.write_bytes(content)
+        sync_path(temporary_path)
+        temporary_path.replace(path)
+        sync_path(path.parent)
+
+
+class UpdateFiles:
+    """Updates as `SERIAL.tensors` and `SERIAL.json`, after `prefix`. An update exists once the latter does.
 
     `SERIAL.json` has the header, and the checksums of itself and of the other file. Release 0.3.0 saved none.
     """
 
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
+    def __init__(self, directory: Path, pool: BufferPool, prefix: str = "") -> None:
+        self.directory, self.pool, self._prefix = directory, pool, prefix
         # By serial: the checksums of the tensor file's first line, and of the rest.
         self._tensor_checksums: dict[int, list[int]] = {}
-        with ExitStack() as cleanup, self._convert_errors():
+        self._pool_files: dict[int, BufferFile] = {}
+
+    def _get_path(self, serial: int, suffix: str) -> Path:
+        return self.directory / f"{self._prefix}{serial}.{suffix}"
+
+    def save_header(self, header: UpdateHeader) -> None:
+        fields = {**asdict(header), "tensor_checksums": self._tensor_checksums[header.serial]}
+        fields["checksum"] = compute_header_checksum(fields)
+        replace_file(self._get_path(header.serial, "json"), json.dumps(fields).encode())
+
+    def save_update(self, update: PendingUpdate) -> None:
+        """The tensor file is one line of JSON that describes the buffers, followed by their bytes."""
+        serial = update.header.serial
+        if update.tensors.file is None or update.tensors.file.is_saved:
+            update.tensors = self.pool.copy_buffers(update.tensors)
+        tensors, file = update.tensors, update.tensors.file
+        assert file is not None
+        self._tensor_checksums[serial] = [zlib.crc32(tensors.line), tensors.compute_checksum()]
+        with convert_file_errors(self.directory):
+            sync_path(file.buffer_path)
+            file.buffer_path.replace(self._get_path(serial, "tensors"))
+            file.is_saved, self._pool_files[serial] = True, file
+            sync_path(self.directory)
+        self.save_header(update.header)
+
+    def _find_serials(self, suffix_pattern: str) -> set[int]:
+        with convert_file_errors(self.directory):
+            names = os.listdir(self.directory)
+        matches = (re.fullmatch(rf"{self._prefix}(\d+)\.{suffix_pattern}", name) for name in names)
+        return {int(match[1]) for match in matches if match}
+
+    def list_serials(self) -> list[int]:
+        return sorted(self._find_serials("json"))
+
+    def load_update(self, serial: int) -> PendingUpdate:
+        """Raises `DamagedUpdateError` unless both files are intact. The tensors stay in their file."""
+        with convert_file_errors(self.directory):
+            try:
+                header, tensors, expected_checksums = self._open_update(serial)
+            except (FileNotFoundError, ValueError, TypeError, LookupError) as error:
+                raise self._build_damage_error(serial, error) from error
+        self._tensor_checksums[serial] = [zlib.crc32(tensors.line), tensors.compute_checksum()]
+        if expected_checksums not in (None, self._tensor_checksums[serial]):
+            raise self._build_damage_error(serial, "its tensors do not match their checksum")
+        return PendingUpdate(header, tensors)
+
+    def _build_damage_error(self, serial: int, cause: object) -> DamagedUpdateError:
+        return DamagedUpdateError(f"update {self._prefix}{serial} in {self.directory} is damaged: {cause}")
+
+    def _open_update(self, serial: int) -> tuple[UpdateHeader, Buffers, list[int] | None]:
+        fields = dict(json.loads(self._get_path(serial, "json").read_bytes()))
+        expected_checksums = None
+        if "loop_id" in fields:
+            if fields.pop("checksum") != compute_header_checksum(fields):
+                raise ValueError("its header does not match its checksum")
+            expected_checksums = fields.pop("tensor_checksums")
+        header = UpdateHeader(**fields)
+        if header.serial != serial:
+            raise ValueError(f"its header has the serial {header.serial}")
+        with self._get_path(serial, "tensors").open("rb") as file:
+            line = file.readline()
+            if expected_checksums and zlib.crc32(line) != expected_checksums[0]:
+                raise ValueError("its list of tensors does not match its checksum")
+            specs, parts = decode_line(line)
+            if os.fstat(file.fileno()).st_size < len(line) + count_bytes(specs):
+                raise ValueError("its tensors are truncated")
+            storage = _native.Storage.open_file(file.fileno(), self.directory)
+        return header, Buffers(specs, parts, storage, line), expected_checksums
+
+    def delete_update(self, serial: int) -> None:
+        """Views of the update stay valid."""
+        self._tensor_checksums.pop(serial, None)
+        with convert_file_errors(self.directory):
+            self._get_path(serial, "json").unlink(missing_ok=True)
+            if file := self._pool_files.pop(serial, None):
+                with suppress(FileNotFoundError):
+                    self._get_path(serial, "tensors").replace(file.buffer_path)
+                    file.is_saved = False
+            for suffix in ("tensors", "json.partial", "tensors.partial"):
+                self._get_path(serial, suffix).unlink(missing_ok=True)
+
+    def retain_updates(self, serials: set[int]) -> None:
+        """Deletes all other updates, and the files of interrupted saves."""
+        for serial in self._find_serials(".*") - serials:
+            self.delete_update(serial)
+
+
+class UpdateStore(UpdateFiles):
+    """One rank's directory in `state_directory`, which it locks."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory, BufferPool(directory))
+        with ExitStack() as cleanup, convert_file_errors(directory):
             directory.mkdir(0o700, parents=True, exist_ok=True)
-            self._descriptor = os.open(directory, os.O_RDONLY)
-            cleanup.callback(os.close, self._descriptor)
-            status = os.fstat(self._descriptor)
+            descriptor = os.open(directory, os.O_RDONLY)
+            cleanup.callback(os.close, descriptor)
+            status = os.fstat(descriptor)
             key = os.getpid(), status.st_dev, status.st_ino
             try:
                 if _stores_by_directory.setdefault(key, self) is not self:
@@ -89,94 +205,34 @@ class UpdateStore:
             except OSError as error:
                 message = f"cannot lock it: {error}; each running site needs its own state_directory"
                 raise OSError(message) from error
+            self.pool.clear_allocations()
+            cleanup.callback(self.pool.clear_allocations)
             self._cleanup = cleanup.pop_all()
 
     def close(self) -> None:
         self._cleanup.close()
 
-    @contextmanager
-    def _convert_errors(self) -> Iterator[None]:
-        try:
-            yield
-        except (OSError, ValueError, TypeError) as error:
-            raise InvalidInputError(f"state_directory {self.directory}: {error}", "invalid_file") from error
+    def list_rank_directories(self) -> dict[int, list[Path]]:
+        """Returns those of this run and of earlier ones, by rank count and in the order of the ranks."""
+        with convert_file_errors(self.directory):
+            names = os.listdir(self.directory.parent)
+        matches = filter(None, (re.fullmatch(r"rank-(\d+)-of-(\d+)", name) for name in names))
+        directories: dict[int, list[Path]] = {}
+        for match in sorted(matches, key=lambda match: int(match[1])):
+            directories.setdefault(int(match[2]), []).append(self.directory.parent / match[0])
+        return directories
 
-    def _replace_file(self, name: str, chunks: Iterable[bytes | memoryview]) -> None:
-        temporary_path = self.directory / f"{name}.partial"
-        with self._convert_errors(), temporary_path.open("wb") as file:
-            file.writelines(chunks)
-            file.flush()
-            os.fsync(file.fileno())
-            temporary_path.replace(self.directory / name)
-            os.fsync(self._descriptor)
-
-    def save_header(self, header: UpdateHeader) -> None:
-        fields = {**asdict(header), "tensor_checksums": self._tensor_checksums[header.serial]}
-        fields["checksum"] = compute_header_checksum(fields)
-        self._replace_file(f"{header.serial}.json", [json.dumps(fields).encode()])
-
-    def save_update(self, update: PendingUpdate) -> None:
-        """The tensor file is one line of JSON that describes the buffers, followed by their bytes."""
-        tensors = update.tensors
-        specs = [(describe_tensor(name, buffer), is_torch_tensor(buffer)) for name, buffer in tensors.items()]
-        line = json.dumps([specs, tensors.parts]).encode() + b"\n"
-        self._replace_file(f"{update.header.serial}.tensors", [line, *map(view_bytes, tensors.values())])
-        self._tensor_checksums[update.header.serial] = [zlib.crc32(line), compute_checksum(tensors.values())]
-        self.save_header(update.header)
+    def delete_abandoned_buffers(self, own_rank_count: int) -> None:
+        """Opens the directories of other rank counts, which deletes the buffers of a killed run."""
+        for rank_count, paths in self.list_rank_directories().items():
+            for path in paths if rank_count != own_rank_count else ():
+                with suppress(InvalidInputError):  # Another rank is doing that.
+                    UpdateStore(path).close()
 
     def read_frozen_digests(self) -> list[str]:
         """Also reads those of the other ranks, because a restart can have another number of ranks."""
-        with self._convert_errors():
+        with convert_file_errors(self.directory):
             return [path.read_text() for path in self.directory.parent.glob(f"rank-*/{FROZEN_DIGEST_NAME}")]
 
     def save_frozen_digest(self, digest: str) -> None:
-        self._replace_file(FROZEN_DIGEST_NAME, [digest.encode()])
-
-    def list_serials(self) -> list[int]:
-        return sorted(int(path.stem) for path in self.directory.glob("*.json") if path.stem.isdecimal())
-
-    def load_update(self, serial: int) -> PendingUpdate:
-        """Raises `DamagedUpdateError` unless both files are intact."""
-        with self._convert_errors():
-            try:
-                return self._read_update(serial)
-            except (FileNotFoundError, ValueError, TypeError, LookupError) as error:
-                raise DamagedUpdateError(
-                    f"update {serial} in {self.directory} is damaged: {error}"
-                ) from error
-
-    def _read_update(self, serial: int) -> PendingUpdate:
-        fields = dict(json.loads((self.directory / f"{serial}.json").read_bytes()))
-        expected_checksums = None
-        if "loop_id" in fields:
-            if fields.pop("checksum") != compute_header_checksum(fields):
-                raise ValueError("its header does not match its checksum")
-            expected_checksums = fields.pop("tensor_checksums")
-        header = UpdateHeader(**fields)
-        if header.serial != serial:
-            raise ValueError(f"its header has the serial {header.serial}")
-        with (self.directory / f"{serial}.tensors").open("rb") as file:
-            line = file.readline()
-            if expected_checksums and zlib.crc32(line) != expected_checksums[0]:
-                raise ValueError("its list of tensors does not match its checksum")
-            specs, parts = json.loads(line)
-            buffers = {spec["name"]: allocate_buffer(spec, is_torch) for spec, is_torch in specs}
-            if any(file.readinto(view_bytes(buffer)) < buffer.nbytes for buffer in buffers.values()):
-                raise ValueError("its tensors are truncated")
-        self._tensor_checksums[serial] = [zlib.crc32(line), compute_checksum(buffers.values())]
-        if expected_checksums not in (None, self._tensor_checksums[serial]):
-            raise ValueError("its tensors do not match their checksum")
-        parts = {name: [Part(*part) for part in parts[name]] for name in parts}
-        return PendingUpdate(header, Shards(buffers, parts))
-
-    def delete_update(self, serial: int) -> None:
-        self._tensor_checksums.pop(serial, None)
-        with self._convert_errors():
-            for suffix in ("json", "tensors", "json.partial", "tensors.partial"):
-                (self.directory / f"{serial}.{suffix}").unlink(missing_ok=True)
-
-    def retain_updates(self, serials: set[int]) -> None:
-        """Deletes all other updates, and the files of interrupted saves."""
-        stems = {path.name.partition(".")[0] for path in self.directory.iterdir()}
-        for serial in {int(stem) for stem in stems if stem.isdecimal()} - serials:
-            self.delete_update(serial)
+        replace_file(self.directory / FROZEN_DIGEST_NAME, digest.encode())

@@ -7,6 +7,7 @@ from dataclasses import asdict
 from typing import Any
 
 from shardfold._sharding import Shards
+from shardfold._site_loop.feedback import ErrorFeedback
 from shardfold._site_loop.rounds import find_round, has_valid_start, is_awaiting_offer, is_lost, list_bases
 from shardfold._site_loop.updates import DamagedUpdateError, PendingUpdate, UpdateHeader, UpdateStore
 from shardfold._site_loop.worker import WAIT_TIMEOUT_SECONDS, Worker, logger
@@ -31,18 +32,24 @@ def decline_round(worker: Worker, round: int) -> None:
 
 
 class Uploader:
-    """`options` are further arguments of `Client.submit`. `on_change` runs when an update's round changes."""
+    """`options` are further arguments of `Client.submit`. `on_change` runs when an update's round changes.
+
+    `saves` has one thread.
+    """
 
     def __init__(
         self,
         worker: Worker,
         store: UpdateStore | None,
+        saves: ThreadPoolExecutor,
+        feedback: ErrorFeedback,
         last_round: int | None,
         options: dict[str, Any],
         on_change: Callable[[], None],
     ) -> None:
         self._worker = worker
         self._store = store
+        self._feedback = feedback
         self._last_round = last_round
         self._options = options
         self._on_change = on_change
@@ -50,7 +57,7 @@ class Uploader:
         self._used_round = 0
         self._diverged_serials: set[int] = set()
         self._headers: dict[int, UpdateHeader] = {}
-        self._saves = ThreadPoolExecutor(1, "shardfold-save")
+        self._saves = saves
         self._uploads = ThreadPoolExecutor(1, "shardfold-upload")
 
     def close(self) -> None:
@@ -58,6 +65,7 @@ class Uploader:
         self._worker.cancellation.set()
         self._uploads.shutdown(cancel_futures=True)
         self._saves.shutdown()
+        self._feedback.close()
 
     def restore_updates(self) -> list[PendingUpdate]:
         """Returns the updates of which every rank has an intact part, and deletes the others."""
@@ -116,8 +124,12 @@ class Uploader:
         self._headers[update.header.serial] = update.header
 
         def save_update() -> None:
-            if store and not is_saved and not self.has_diverged(update.header):
+            if store is None or is_saved:
+                return
+            if not self.has_diverged(update.header):
                 store.save_update(update)
+            elif update.tensors.file is None:  # The next iteration needs its memory.
+                update.tensors = store.pool.copy_buffers(update.tensors)
 
         saving = self._saves.submit(save_update)
 
@@ -139,6 +151,8 @@ class Uploader:
                     self._delete_update(update.header)
                 raise
             self._delete_update(update.header)
+            if receipt:
+                self._feedback.delete_earlier_files()
             return receipt
 
         future = self._uploads.submit(run_upload)
@@ -243,10 +257,11 @@ class Uploader:
 
     def _submit_update(self, update: PendingUpdate, round: int, reference: Shards | None) -> Receipt:
         worker, header = self._worker, update.header
+        tensors = self._feedback.add_residual(update, round)
 
         def submit_tensors() -> Receipt:
             return worker.client.submit(
-                update.tensors,
+                tensors,
                 round,
                 weight=header.weight,
                 base=header.base,
@@ -256,4 +271,10 @@ class Uploader:
                 **self._options,
             )
 
-        return worker.run_on_all_ranks(f"the upload to round {round}", submit_tensors)[worker.rank]
+        try:
+            receipt = worker.run_on_all_ranks(f"the upload to round {round}", submit_tensors)[worker.rank]
+        except ShardfoldError:
+            self._feedback.discard_offer()
+            raise
+        self._feedback.record_commit()
+        return receipt

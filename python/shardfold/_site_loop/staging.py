@@ -1,0 +1,86 @@
+"""Builds an iteration's update, and keeps the disk out of the time for which that pauses training."""
+
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from functools import partial
+from typing import NamedTuple
+
+from shardfold import _native
+from shardfold._sharding import Shards
+from shardfold._site_loop.buffers import BufferPool, Buffers
+from shardfold._site_loop.model import LocalModel, build_sum_job
+from shardfold._tensors import TensorView
+
+
+class StagedUpdate(NamedTuple):
+    buffers: Buffers
+    start: dict[str, TensorView]
+    """Those of `buffers` that hold the values from which the iteration has started."""
+
+
+class UpdateBuilder:
+    """With `is_staged`, one copy in memory holds an iteration's start, and then its update until the save.
+
+    Otherwise the update is written straight into `pool`. `saves` is the thread that saves the updates.
+    """
+
+    def __init__(self, pool: BufferPool, saves: ThreadPoolExecutor, *, is_staged: bool) -> None:
+        self._pool = BufferPool() if is_staged else pool
+        self._saves, self._is_staged = saves, is_staged
+        self._staged: StagedUpdate | None = None
+        self._allocate: Callable[[], StagedUpdate] | None = None
+        self._staging: Future[None] | None = None
+
+    def end_iteration(self) -> None:
+        if self._staging and not self._staging.cancel():
+            wait([self._staging])
+        self._staged = self._staging = self._allocate = None
+
+    def close(self) -> None:
+        self.end_iteration()
+        if self._is_staged:
+            self._pool.clear_allocations()
+
+    def reserve_start(self, model: LocalModel, base: Shards, is_delta: bool) -> dict[str, TensorView]:
+        """Returns the views that the load must write too. There are none while an update is being saved."""
+        self.end_iteration()
+        if not self._is_staged:
+            return {}
+        specs, parts = model.list_update_specs(base), model.parts
+        names = model.list_start_names(specs) if is_delta else []
+
+        def allocate_update() -> StagedUpdate:
+            buffers = self._pool.allocate_buffers(specs, parts)
+            return StagedUpdate(buffers, {name: buffers[name] for name in names})
+
+        if self._pool.is_in_use():
+            self._allocate = allocate_update
+            return {}
+        self._staged = allocate_update()
+        return self._staged.start
+
+    def start_iteration(self, base: Shards, list_deltas: Callable[[], Sequence[Shards]]) -> None:
+        """Runs after the load, once the caller holds no view of a delta."""
+        if self._allocate:
+            self._staging = self._saves.submit(partial(self._stage_start, self._allocate, base, list_deltas))
+
+    def _stage_start(
+        self, allocate: Callable[[], StagedUpdate], base: Shards, list_deltas: Callable[[], Sequence[Shards]]
+    ) -> None:
+        staged, deltas = allocate(), list_deltas()
+        jobs = [build_sum_job(name, base, deltas, [view], view.dtype) for name, view in staged.start.items()]
+        _native.run_pass(jobs, False)
+        self._staged = staged
+
+    def build_update(
+        self, model: LocalModel, base: Shards, list_deltas: Callable[[], Sequence[Shards]], is_delta: bool
+    ) -> Buffers:
+        """Returns a copy of the tensors, or their change since the load of `base` plus the deltas."""
+        if self._staging:
+            self._staging.result()
+        # An interrupted pass has overwritten a part of the start, so a repeated one must not use it.
+        staged, self._staged = self._staged, None
+        if staged is None:
+            staged = StagedUpdate(self._pool.allocate_buffers(model.list_update_specs(base), model.parts), {})
+        model.write_update(staged.buffers, base, list_deltas(), staged.start, is_delta)
+        return staged.buffers

@@ -1,0 +1,231 @@
+//! Where a tensor's elements are: at an address of the caller, or at an offset in a `Storage`.
+
+use std::fs::File;
+use std::hash::{Hash, Hasher};
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use memmap2::{MmapMut, MmapRaw};
+use parking_lot::Mutex;
+use pyo3::exceptions::PyMemoryError;
+use pyo3::prelude::*;
+use shardfold_core::error::{Error, ErrorCode, Result};
+
+use crate::strided::StridedMemory;
+
+enum Medium {
+    Memory(MmapRaw),
+    /// The kernel serializes the writes to a file, and a thread that waits there spins. One that waits for
+    /// `write_lock` sleeps.
+    File {
+        file: File,
+        path: PathBuf,
+        write_lock: Mutex<()>,
+    },
+    /// A `shardfold._devices.DeviceTensor`.
+    Device(Py<PyAny>),
+}
+
+/// Bytes that no tensor library addresses in host memory. Clones are equal.
+#[pyclass(frozen, from_py_object, weakref, module = "shardfold._native")]
+#[derive(Clone)]
+pub struct Storage(Arc<Medium>);
+
+#[pymethods]
+impl Storage {
+    /// A page occupies memory from its first write on.
+    #[staticmethod]
+    fn allocate_memory(byte_count: usize) -> PyResult<Self> {
+        let memory = MmapMut::map_anon(byte_count.max(1))
+            .map_err(|error| PyMemoryError::new_err(format!("cannot allocate {byte_count} bytes: {error}")))?;
+        let memory = MmapRaw::from(memory);
+        // Without the second, a forked data loader would keep a copy of each page that is overwritten later.
+        for advice in [libc::MADV_HUGEPAGE, libc::MADV_WIPEONFORK] {
+            // SAFETY: The range is this mapping, whose content no forked process uses. A refusal changes nothing.
+            unsafe { libc::madvise(memory.as_mut_ptr().cast(), memory.len(), advice) };
+        }
+        Ok(Self(Arc::new(Medium::Memory(memory))))
+    }
+
+    /// Errors name `path`.
+    #[staticmethod]
+    fn open_file(descriptor: RawFd, path: PathBuf) -> PyResult<Self> {
+        // SAFETY: The caller keeps the file open until this call returns.
+        let file = unsafe { BorrowedFd::borrow_raw(descriptor) }.try_clone_to_owned()?.into();
+        Ok(Self(Arc::new(Medium::File { file, path, write_lock: Mutex::default() })))
+    }
+
+    #[staticmethod]
+    fn wrap_device_tensor(tensor: Py<PyAny>) -> Self {
+        Self(Arc::new(Medium::Device(tensor)))
+    }
+
+    /// Returns another Python object for the same bytes.
+    fn create_alias(&self) -> Self {
+        self.clone()
+    }
+}
+
+impl PartialEq for Storage {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for Storage {}
+
+impl Hash for Storage {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        Arc::as_ptr(&self.0).hash(hasher);
+    }
+}
+
+/// `shardfold._tensors.TensorView`. Equal views are tied.
+#[derive(Clone, FromPyObject, PartialEq, Eq, Hash)]
+pub struct TensorView {
+    pub dtype: String,
+    pub item_size: usize,
+    /// With a `storage`, the offset in that.
+    address: usize,
+    pub shape: Vec<u64>,
+    byte_strides: Vec<isize>,
+    storage: Option<Storage>,
+    /// Serves the reads instead of `storage`, at the same offsets.
+    reference: Option<Storage>,
+}
+
+impl TensorView {
+    pub fn count_elements(&self) -> usize {
+        self.shape.iter().product::<u64>() as usize
+    }
+
+    pub fn is_on_device(&self) -> bool {
+        self.storage.as_ref().is_some_and(|storage| matches!(*storage.0, Medium::Device(_)))
+    }
+
+    pub fn build_memory(&self) -> StridedMemory {
+        StridedMemory::new(self.address, self.item_size, &self.shape, &self.byte_strides)
+    }
+
+    pub fn open_elements(&self) -> Elements {
+        Elements { read: self.locate_runs(self.reference.as_ref()), write: self.locate_runs(None) }
+    }
+
+    fn locate_runs(&self, storage: Option<&Storage>) -> Runs {
+        let (memory, storage) = (self.build_memory(), storage.or(self.storage.as_ref()).cloned());
+        let Some(Medium::Memory(mapping)) = storage.as_ref().map(|storage| &*storage.0) else {
+            return Runs { memory, storage };
+        };
+        let extents = self.shape.iter().zip(&self.byte_strides).map(|(&size, &stride)| {
+            (size.saturating_sub(1) as usize).saturating_mul(usize::try_from(stride).unwrap_or(usize::MAX))
+        });
+        let end_offset = extents.fold(self.address + self.item_size, usize::saturating_add);
+        assert!(
+            self.count_elements() == 0 || end_offset <= mapping.len(),
+            "end_offset={end_offset} is past the storage"
+        );
+        Runs { memory: memory.add_offset(mapping.as_ptr().expose_provenance()), storage }
+    }
+}
+
+/// Has addresses, unless `storage` is a file or a device.
+struct Runs {
+    memory: StridedMemory,
+    storage: Option<Storage>,
+}
+
+impl Runs {
+    fn get_medium(&self) -> Option<&Medium> {
+        self.storage.as_ref().map(|storage| &*storage.0)
+    }
+}
+
+/// Copies byte ranges, in row-major order, from and to a view.
+pub struct Elements {
+    read: Runs,
+    write: Runs,
+}
+
+impl Elements {
+    /// Requires a view without a storage.
+    pub fn get_memory(&self) -> &StridedMemory {
+        &self.read.memory
+    }
+
+    pub fn is_blocking(&self) -> bool {
+        matches!(self.write.get_medium(), Some(Medium::File { .. } | Medium::Device(_)))
+    }
+
+    /// Without `may_block`, it returns `false` where it would wait for a disk or a device.
+    ///
+    /// # Safety
+    /// The elements of a view without a storage must be allocated.
+    pub unsafe fn read_bytes(&self, offset: usize, buffer: &mut [u8], may_block: bool) -> Result<bool> {
+        let memory = &self.read.memory;
+        match self.read.get_medium() {
+            // SAFETY: The caller or `self.read.storage` keeps the elements allocated.
+            None | Some(Medium::Memory(_)) => unsafe { memory.read_bytes(offset, buffer) },
+            Some(Medium::File { file, .. }) if !may_block => {
+                let outcome = memory.try_visit_runs(offset, buffer.len(), |position, range| {
+                    read_cached_bytes(file, position, &mut buffer[range]).then_some(()).ok_or(())
+                });
+                return Ok(outcome.is_ok());
+            }
+            Some(Medium::File { file, path, .. }) => memory
+                .try_visit_runs(offset, buffer.len(), |position, range| {
+                    file.read_exact_at(&mut buffer[range], position as u64)
+                })
+                .map_err(|error| build_file_error("read", path, error))?,
+            Some(Medium::Device(_)) if !may_block => return Ok(false),
+            Some(Medium::Device(tensor)) => memory.try_visit_runs(offset, buffer.len(), |position, range| {
+                call_device(tensor, "read_bytes", position, buffer[range.clone()].as_mut_ptr(), range.len())
+            })?,
+        }
+        Ok(true)
+    }
+
+    /// # Safety
+    /// The elements of a view without a storage must be allocated and writable.
+    pub unsafe fn write_bytes(&self, offset: usize, bytes: &[u8]) -> Result<()> {
+        let memory = &self.write.memory;
+        match self.write.get_medium() {
+            // SAFETY: The caller or `self.write.storage` keeps the elements allocated.
+            None | Some(Medium::Memory(_)) => unsafe { memory.write_bytes(offset, bytes) },
+            Some(Medium::File { file, path, write_lock }) => {
+                let _guard = write_lock.lock();
+                memory
+                    .try_visit_runs(offset, bytes.len(), |position, range| {
+                        file.write_all_at(&bytes[range], position as u64)
+                    })
+                    .map_err(|error| build_file_error("write", path, error))?
+            }
+            Some(Medium::Device(tensor)) => memory.try_visit_runs(offset, bytes.len(), |position, range| {
+                call_device(tensor, "write_bytes", position, bytes[range.clone()].as_ptr(), range.len())
+            })?,
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether the page cache had all of `buffer`.
+fn read_cached_bytes(file: &File, position: usize, buffer: &mut [u8]) -> bool {
+    let vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
+    // SAFETY: `vector` is `buffer`.
+    let byte_count = unsafe { libc::preadv2(file.as_raw_fd(), &vector, 1, position as libc::off_t, libc::RWF_NOWAIT) };
+    byte_count == buffer.len() as isize
+}
+
+fn build_file_error(action: &str, path: &Path, error: io::Error) -> Error {
+    Error::new(ErrorCode::InvalidFile, format!("cannot {action} a file in {}: {error}", path.display()))
+}
+
+/// Takes the GIL, which PyTorch releases during the copy.
+fn call_device(tensor: &Py<PyAny>, method: &str, offset: usize, bytes: *const u8, byte_count: usize) -> Result<()> {
+    Python::attach(|py| match tensor.call_method1(py, method, (offset, bytes.expose_provenance(), byte_count)) {
+        Ok(_) => Ok(()),
+        Err(error) => Err(Error::new(ErrorCode::InvalidArgument, error.value(py).to_string())),
+    })
+}
