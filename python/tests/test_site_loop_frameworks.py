@@ -106,6 +106,8 @@ def train_with_deepspeed(operator, client):
         (0, "float16", "module"),
         (0, "float32", "module"),
     ]:
+        if precision == "float16" and not deepspeed.get_accelerator().is_fp16_supported():
+            continue
         engine = create_engine(stage, precision)
         model = {"engine": engine, "module": engine.module, "state_dict": engine.module.state_dict()}[form]
         check_two_rounds(operator, client, model, getattr(torch, precision), run_step)
