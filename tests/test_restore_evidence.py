@@ -327,22 +327,6 @@ def test_restore_does_not_undo_a_confirmed_decline(cluster):
     assert cluster.show_round(round_number)["state"] == "aborted"
 
 
-def test_announcement_waits_briefly_for_an_aggregator_to_store_the_opening(cluster):
-    cluster.run_command("schedule", "set", every="1s", cutoff="10m", deadline="10m").expect_success()
-    first_round = cluster.run_command("round", "next", site=1).expect_success()["round"]
-    with fail_metadata_writes(cluster, cluster.list_nodes("aggregator")):
-        cluster.start_command("round", "abort", first_round)
-        wait_until(
-            lambda: cluster.get_status().get("live_round"),
-            "next scheduled round",
-            lambda live: live and live["summary"]["round"] > first_round,
-        )
-        started_at = time.monotonic()
-        announced = cluster.run_command("round", "next", after=first_round, site=1).expect_success()
-        assert announced["round"] == first_round + 1
-        assert time.monotonic() - started_at >= 0.5
-
-
 def test_recovery_ends_a_timeline_that_no_aggregator_has_stored(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=2)
     snapshots = save_coordinators(cluster)
@@ -374,37 +358,6 @@ def test_one_of_three_failure_domains_confirms_nothing_after_a_recovery(start_cl
     cluster.kill_nodes("aggregator-1")
     result = cluster.run_command("site", "revoke", 3, leader_timeout="4s")
     assert result.exit_code == EXIT_UNAVAILABLE
-
-
-@pytest.mark.parametrize("is_suspended", [True, False])
-def test_restore_skips_the_scheduled_rounds_that_no_aggregator_has_stored(cluster, workload, is_suspended):
-    snapshots, aggregators = save_coordinators(cluster), cluster.list_nodes("aggregator")
-    cluster.run_command("schedule", "set", every="1s", cutoff="10m", deadline="10m").expect_success()
-    announced = cluster.run_command("round", "next", site=1).expect_success()["round"]
-    cluster.run_command("site", "set", 4, max_weight=10**9).expect_success()
-    if not is_suspended:
-        snapshots = save_coordinators(cluster)
-    with fail_metadata_writes(cluster, aggregators):
-        for _ in range(2):
-            abort = cluster.start_command("round", "abort", announced)
-            announced = cluster.run_command("round", "next", after=announced, site=1).expect_success()[
-                "round"
-            ]
-            abort.kill()
-        cluster.kill_nodes(*snapshots)
-    if not is_suspended:
-        # Only the memory of the aggregators shows that the copy is old.
-        cluster.kill_nodes(*aggregators)
-        cluster.spawn_nodes(aggregators)
-    restore_coordinators(cluster, snapshots)
-    if is_suspended:
-        recover_after_all_reports(cluster)
-    else:
-        cluster.run_command("round", "abort", 1).expect_success()
-    opened = cluster.run_command("round", "next", after=1, site=1).expect_success()["round"]
-    assert announced < opened < 1000
-    assert cluster.run_command("round", "show", announced).last_line["error"] == "expired"
-    workload.check_commit(cluster, opened, workload.start_submits(cluster, opened))
 
 
 def expect_site_error(cluster, text):

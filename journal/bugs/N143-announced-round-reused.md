@@ -6,31 +6,22 @@
 
 **Cause.** Only replies with an outcome waited for the aggregators, and the schedule opens a round without any reply.
 
-**Fix.** `round next`, and a poll that reports an acceptance, wait for the confirmation too. After 500 ms one aggregator that has stored the opening is enough, because a
-new leader may hear from no write quorum, and the cutoff does not wait for one. Restored coordinators wait for that aggregator. Coordinators on disk snapshots may not.
+**Fix.** From feature version 7 a round opens unannounced. Once a write quorum has stored the opening, the leader logs `AnnounceRound`. Until then `round next` waits, every
+request that names the round is held, and the round cannot close. The entry starts the cutoff and the deadline. A leader that hears from no aggregator reads from the log whether it may name the round.
 
-After a further second they go on without any, because of [N165](N165-held-announcement-aborts-round.md).
+**Why this rule.** Take an opening that none of the aggregators which later report has stored. The coordinators are lost just before it in one history, and just after it in the other. Both leave
+the same disks, so the recovered cluster gives the next round the same number in both. A rule must therefore give up something:
 
-**Test.** `test_announcement_waits_briefly_for_an_aggregator_to_store_the_opening` shows the wait on real processes. A review, by a model, found that it passes without the further second, and has no aggregator
-that stores the opening. `announcement_waits_longer_if_no_aggregator_has_stored_the_opening` in `confirmations.rs` checks both waits in virtual time.
-
-**Cost.** Those replies wait for one write of the head, which was not measured. A request that names the round, such as `round show` or an offer, does not wait.
-
-**Second fix.** The number was still used again if no aggregator stored the opening in that time. From feature version 7, a known restore skips one number for each
-interval of the schedule that has begun since its last known opening, because no more rounds can have opened. A restore is known by a recovery, or by data directories that are copies.
-`test_restore_skips_the_scheduled_rounds_that_no_aggregator_has_stored` has both, with two unstored openings.
-
-Continuing at the Unix time, as `--skip-silent` does, would need no arithmetic on the schedule. But every restore would then give numbers of 13 digits, whereas an hourly schedule now skips a few.
-The skip has its own field, because `has_discarded_changes` takes a change of the other one for a skipped aggregator.
-
-**What remains.** A round that an unconfirmed `round open` or `schedule set` has opened, whose command has not succeeded
-(the expected failure `test_restore_keeps_the_number_of_an_unconfirmed_round`). And disk snapshots that no reporting aggregator tells from a restart.
-
-**Why no rule removes all of it.** Take an opening that none of the aggregators which later report has stored. The coordinators are lost just before it in one history, and after its announcement in the other. Both leave
-the same disks, so the recovered cluster gives the next round the same number in both. A rule must therefore give up one of these:
-
-| Give up | Effect |
+| Give up | Result |
 |---|---|
-| Announcing a round that no write quorum has stored | The first fix tried that, and a round aborted without any site having heard of it (N165) |
-| That, and the cutoff's fixed time: start it once the opening is stored | A leader that is elected during the outage cannot tell whether its predecessor announced the round, so it would admit late sites or abort as in N165. A logged announcement would tell it, at the cost of a new state for every round. Not built |
-| Consecutive numbers | The second fix gives them up after a known restore with a schedule. The rest would take a skip after every restore, and after every restart of most coordinators, because that cannot be told from a boot on snapshots |
+| Announcing an unstored round, while the cutoff runs | The first fix. A round aborted without any site having heard of it ([N165](N165-held-announcement-aborts-round.md)), so 0.6.0 announced it after 2 s anyway |
+| Consecutive numbers | The second fix skipped one number for each interval of the schedule after a known restore. It missed an unconfirmed `round open`, and disk snapshots that look like a restart. Removed, with its entry `BeginOnCopy`, which no release has logged |
+| The cutoff's fixed time, for a round that no site has seen | Chosen. Such a round could not commit during the outage either |
+| The same, logging only a postponement | Not built. It saves an entry for each round, but a new leader cannot tell an announced round from a withheld one, and would move a cutoff that sites know |
+
+**Cost.** One more log entry for each round, which the aggregators need not store. The reply to `round open` waits for it, so that it has the final times. The added latency was not measured.
+
+**What remains.** A round that opens below feature version 7, during a rolling upgrade, is announced after 500 ms at most. An operator's `status` shows an unannounced round, beside its warning about unconfirmed changes.
+
+**Tests.** `tests/test_announcements.py`: an unconfirmed `round open`, a schedule on copies and on disk snapshots, an outage beyond the cutoff with an election, and a new leader without aggregators.
+`leader/tests/announcement.rs` has each held request, and the simulator checks that no offer precedes the announcement.

@@ -6,8 +6,6 @@
 
 **Cause.** `round next` waited without limit for an aggregator to store the opening, while the cutoff ran.
 
-**Fix.** It goes on once confirmations have stalled for 1 s.
+**Fix.** Release 0.6.0 went on once confirmations had stalled for 1 s, which left N143 open. Now the cutoff starts with the round's logged announcement.
 
-**Test.** `test_announcement_waits_briefly_for_an_aggregator_to_store_the_opening`.
-
-**Cost.** In such an outage sites learn of the round up to 2 s late, and N143 remains.
+**Test.** `test_cutoff_of_a_withheld_round_starts_with_its_announcement`.

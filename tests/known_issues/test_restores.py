@@ -9,7 +9,6 @@ from tests.support.duplicates import FloatingAddress, choose_free_port, start_du
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.recovery import (
     LostPeriod,
-    fail_metadata_writes,
     recover_after_all_reports,
     restore_block_snapshots,
     restore_coordinators,
@@ -86,22 +85,6 @@ def test_restore_keeps_more_records_than_the_aggregators_have_space_for(start_cl
     recovered = recover_after_all_reports(cluster)
     with check_promise():
         assert recovered["missing_rounds"] == []
-
-
-@known_bug("N143", "an unconfirmed `round open` is announced, and a restore frees its number")
-def test_restore_keeps_the_number_of_an_unconfirmed_round(cluster):
-    snapshots, aggregators = save_coordinators(cluster), cluster.list_nodes("aggregator")
-    cluster.run_command("site", "revoke", 4).expect_success()
-    with fail_metadata_writes(cluster, aggregators):
-        opening = cluster.start_command("round", "open")
-        announced = cluster.run_command("round", "next", site=1).expect_success()["round"]
-        opening.kill()
-        cluster.kill_nodes(*snapshots)
-    restore_coordinators(cluster, snapshots)
-    recover_after_all_reports(cluster)
-    opened = cluster.open_round()
-    with check_promise():
-        assert opened > announced
 
 
 @known_bug("N187", "a copy resumes without the rounds of aggregators that it has removed and that are down")

@@ -240,6 +240,12 @@ impl Simulation {
         let history = self.history.rounds.get_mut(&id).expect("the round was opened");
         let virtual_ms = now_ms.saturating_add_signed(-self.control.state.get_clock_offset_ms());
         let had_outage = round.outage_ms > 0 && self.history.outage_end >= history.opened_at;
+        if previous.is_unannounced() {
+            assert!(round.members.is_empty(), "an offer preceded the announcement");
+            if round.state == RoundState::Open && !round.is_unannounced() {
+                history.cutoff = ExpectedCutoff::new(virtual_ms + (previous.cutoff_at_ms - previous.opened_at_ms));
+            }
+        }
         let cutoff_at_ms = history.cutoff.get_time_ms();
         for site in round.members.keys().filter(|site| !previous.members.contains_key(site)) {
             let offered_at_ms = if had_outage { history.ready_times_ms[site] } else { virtual_ms };

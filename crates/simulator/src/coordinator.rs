@@ -44,6 +44,7 @@ struct Call {
 enum Proposer {
     Call(Rc<Call>),
     Leader(ProposalId),
+    Announcement,
 }
 
 struct Coordinator {
@@ -54,6 +55,7 @@ struct Coordinator {
     /// The long polls by call ID.
     waiters: BTreeMap<u64, (Topic, Rc<Call>)>,
     is_tick_scheduled: bool,
+    is_announcing: bool,
 }
 
 pub(crate) struct ControlPlane {
@@ -134,6 +136,7 @@ impl Simulation {
             stale_state: None,
             waiters: BTreeMap::new(),
             is_tick_scheduled: false,
+            is_announcing: false,
         };
         self.control.coordinators.insert(self.control.term, coordinator);
         self.run_periodic_tick(self.control.term);
@@ -189,12 +192,24 @@ impl Simulation {
         for (proposal, command) in actions.proposals {
             self.append_entry(term, command, Proposer::Leader(proposal));
         }
+        self.announce_round(term);
         if !actions.changed_topics.is_empty() {
             let waiters = &mut self.control.get_coordinator(term).0.waiters;
             let is_woken = |_: &u64, (topic, _): &mut (Topic, _)| actions.changed_topics.binary_search(topic).is_ok();
             for (_, (_, call)) in waiters.extract_if(.., is_woken).collect::<Vec<_>>() {
                 self.handle_call(term, call, true);
             }
+        }
+    }
+
+    /// The simulated aggregators store a head at once.
+    fn announce_round(&mut self, term: u64) {
+        let plan =
+            |leader: &mut Leader, state: &ClusterState| leader.plan_announcement(state.find_unannounced_round()?);
+        if let Some(command) = self.control.with_leader(term, plan)
+            && !std::mem::replace(&mut self.control.get_coordinator(term).0.is_announcing, true)
+        {
+            self.append_entry(term, command, Proposer::Announcement);
         }
     }
 
@@ -227,6 +242,7 @@ impl Simulation {
         let result = self.apply_proposal(now_ms, command, &proposer);
         match proposer {
             Proposer::Leader(proposal) => self.control.with_leader(term, |leader, _| leader.finish_proposal(proposal)),
+            Proposer::Announcement => self.control.get_coordinator(term).0.is_announcing = false,
             Proposer::Call(call) => {
                 let step = self.control.with_leader(term, |leader, state| {
                     leader.complete_request(state, Some(&call.identity), &call.request, result)

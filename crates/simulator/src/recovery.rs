@@ -68,8 +68,7 @@ pub(crate) fn recover_state(
     let skipped: BTreeSet<_> =
         reports.list_silent_aggregators(state, &lost_logs).into_iter().map(|spec| spec.name.clone()).collect();
     if state.get_suspension().is_none() && (skipped.is_empty() || !is_copy) {
-        let beginning = state.build_beginning(timeline, is_copy, now_ms);
-        apply_command(state, now_ms, beginning).expect("the timeline begins");
+        apply_command(state, now_ms, TimelineCommand::Begin(timeline)).expect("the timeline begins");
         return None;
     }
     for index in 0..lost_logs.len().max(1) {

@@ -24,8 +24,6 @@ const STORE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Once no write quorum has stored a head for this long, a reply is refused after `STORE_TIMEOUT`. Until then it waits,
 /// because each repetition of a change may be another entry, which slow disks would never catch up with.
 const OUTAGE_DURATION: Duration = Duration::from_secs(5);
-/// After a stall this long, a round is announced although no aggregator has stored its opening. Its cutoff does not wait.
-const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const UNCONFIRMED_MESSAGE: &str = "the last changes are in effect but unconfirmed, because too few failure domains have \
      stored them; start aggregators until two domains run. For a lost one, start its config.toml on an empty disk, on any \
      machine";
@@ -42,8 +40,6 @@ struct StoredHeads {
     stalled_at: Option<Instant>,
     /// The last round whose end a write quorum has stored, also on an earlier timeline.
     last_ended_round: RoundId,
-    /// The last round whose opening any aggregator has stored.
-    last_opened_round: RoundId,
 }
 
 impl StoredHeads {
@@ -97,14 +93,13 @@ fn reveals_outcome(request: &Request, response: &Response) -> bool {
     }
 }
 
-/// Returns the live round that `response` announces or accepts a site into. A restore must not use its number again.
-fn find_announced_round(request: &Request, response: &Response) -> Option<RoundId> {
+/// Returns whether `response` announces a live round or accepts a site into it. Such a reply waits for `STORE_TIMEOUT` at
+/// most, because the cutoff does not wait. From feature version 7 on, a write quorum has stored the opening before.
+fn reveals_live_round(request: &Request, response: &Response) -> bool {
     match (request, response) {
-        (Request::WaitNextRound { .. }, Response::Round(view)) if view.state == RoundState::Open => Some(view.round),
-        (&Request::PollSite { round, .. }, Response::Site(view)) if view.outcome == SiteOutcome::Accepted => {
-            Some(round)
-        }
-        _ => None,
+        (Request::WaitNextRound { .. }, Response::Round(view)) => view.state == RoundState::Open,
+        (Request::PollSite { .. }, Response::Site(view)) => view.outcome == SiteOutcome::Accepted,
+        _ => false,
     }
 }
 
@@ -145,7 +140,6 @@ impl Confirmations {
                 *heads = StoredHeads { timeline, ..Default::default() };
             }
             heads.heads.insert(node.into(), (version, round));
-            heads.last_opened_round = heads.last_opened_round.max(head.last_round);
             let known_round = heads.last_ended_round.max(head.last_confirmed_round);
             let is_quorum = |has_stored: &dyn Fn(&NodeSpec) -> bool| state.is_write_quorum(has_stored);
             heads.last_ended_round = heads.find_stored_value((known_round, round), |head| head.1, is_quorum);
@@ -179,12 +173,6 @@ impl Confirmations {
         stored.timeline == head.timeline && stored.version >= head.version
     }
 
-    /// A new leader may hear from no write quorum, and sites must still learn of the round before its cutoff.
-    fn is_opening_stored(&self, timeline: TimelineId, round: RoundId) -> bool {
-        let heads = self.0.borrow();
-        heads.timeline == timeline && heads.last_opened_round >= round
-    }
-
     /// Returns `response`, which was built before `head` was read, or else a retryable error.
     pub async fn confirm_response(
         &self,
@@ -199,15 +187,13 @@ impl Confirmations {
         {
             degrade_status(status, UNCONFIRMED_MESSAGE.into());
         }
-        let announced_round = find_announced_round(request, &response);
-        while (announced_round.is_some() || reveals_outcome(request, &response))
+        if reveals_live_round(request, &response) {
+            let _ = self.wait_until_stored(head).await;
+        }
+        while reveals_outcome(request, &response)
             && let Err(stalled_at) = self.wait_until_stored(head).await
         {
-            if needs_no_later_change(request, &response, self.get_last_ended_round(head.timeline))
-                || announced_round.is_some_and(|round| {
-                    stalled_at.elapsed() > ANNOUNCEMENT_TIMEOUT || self.is_opening_stored(head.timeline, round)
-                })
-            {
+            if needs_no_later_change(request, &response, self.get_last_ended_round(head.timeline)) {
                 break;
             }
             if stalled_at.elapsed() > OUTAGE_DURATION || !is_leading() {
@@ -237,45 +223,5 @@ impl Confirmations {
             });
         }
         result
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use shardfold_core::cluster::Command;
-    use shardfold_core::protocol::view::SiteView;
-
-    use super::*;
-    use crate::storage::tests::build_genesis;
-
-    /// Returns for how many milliseconds an acceptance into round 2 on `timeline` is held back. No write quorum stores it,
-    /// and one aggregator has stored the opening of `stored_round` on the first timeline.
-    async fn measure_announcement_delay(timeline: TimelineId, stored_round: RoundId) -> u128 {
-        let (mut state, confirmations) = (ClusterState::default(), Confirmations::default());
-        state.apply(Version(1), 0, Command::Genesis(build_genesis())).unwrap();
-        let stored = MetadataHead {
-            last_round: stored_round,
-            has_last_round_ended: false,
-            ..state.build_metadata_head(String::new())
-        };
-        confirmations.record_head(&state, "aggregator-0", &stored);
-
-        let request = Request::PollSite { round: RoundId(2), known_serial: 0, report: Default::default() };
-        let response = Response::Site(SiteView {
-            serial: 1,
-            outcome: SiteOutcome::Accepted,
-            targets: Vec::new(),
-            update_dtype: Default::default(),
-        });
-        let (head, started_at) = (Position { timeline, version: Version(9) }, Instant::now());
-        assert_eq!(confirmations.confirm_response(head, &request, response.clone(), || true).await, response);
-        started_at.elapsed().as_millis()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn announcement_waits_longer_if_no_aggregator_has_stored_the_opening() {
-        assert_eq!(measure_announcement_delay(TimelineId(0), RoundId(2)).await, 500);
-        assert_eq!(measure_announcement_delay(TimelineId(0), RoundId(1)).await, 2000);
-        assert_eq!(measure_announcement_delay(TimelineId(7), RoundId(2)).await, 2000);
     }
 }

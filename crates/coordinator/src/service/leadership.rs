@@ -159,6 +159,13 @@ impl Leadership {
         self.update_decisions(|decisions, _, now_ms| decisions.leader.record_decided_change(now_ms)).await;
     }
 
+    /// Logs the announcement of `round`, whose opening a write quorum has stored. `None` asks for another attempt.
+    pub async fn announce_round(&self, round: RoundId) -> Option<()> {
+        let command = self.update_decisions(|decisions, _, _| decisions.leader.plan_announcement(round)).await?;
+        let caller = Identity::Coordinator(self.raft_node.name.clone());
+        self.propose_command(command, Some(caller), None).await?.ok().map(drop)
+    }
+
     /// Returns once a quorum has confirmed the leadership after this call, or `None` if the leadership ends first.
     pub async fn wait_for_confirmation(&self) -> Option<()> {
         let (sender, receiver) = oneshot::channel();

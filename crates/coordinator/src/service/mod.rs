@@ -1,6 +1,7 @@
 //! The control service: answers sites, operators and aggregators as the leader, or redirects them.
 
 mod aggregator_calls;
+mod announcements;
 mod backups;
 mod confirmations;
 mod connections;
@@ -32,7 +33,7 @@ use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::identity::Identity;
 use shardfold_core::leader::{Attempt, Step, build_leaderless_status, compute_site_poll_ms, is_linearizable};
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
-use shardfold_core::protocol::view::{ClusterStatus, Health, NodeState};
+use shardfold_core::protocol::view::{ClusterStatus, Health, NodeState, RoundState};
 use shardfold_core::settings::NodeRole;
 use shardfold_transport::receipt::sign_inclusion;
 
@@ -131,8 +132,9 @@ impl Service {
             *self.leadership.write() = Some(leadership.clone());
             self.metrics.leaderships.inc();
             tokio::select! {
-                () = leadership.run_until_lost(&self.connections) => {}
+                () = leadership.clone().run_until_lost(&self.connections) => {}
                 () = RestoreCheck::wait_for_suspension(&raft_node) => {}
+                never = announcements::announce_rounds(&raft_node, &leadership, &self.mirrors.confirmations) => match never {},
                 never = removals::confirm_removals(&raft_node, &self.mirrors.confirmations) => match never {},
             }
             *self.leadership.write() = None;
@@ -385,7 +387,15 @@ impl Service {
         poll_ms: u64,
     ) -> Response {
         let was_leading = self.is_leading();
-        let response = self.handle_poll(identity, request, attempt, poll_ms).await;
+        let mut response = self.handle_poll(identity, request, attempt, poll_ms).await;
+        // `GetRound` waits for the announcement, which sets the round's times.
+        if let Response::Round(view) = &response
+            && view.state == RoundState::Open
+            && request.is_operator_change()
+        {
+            let request = Request::GetRound { round: view.round };
+            response = Box::pin(self.handle_poll(identity, &request, attempt, LONG_POLL_MS)).await;
+        }
         if identity.is_some_and(Identity::is_node) || !was_leading && !self.is_leading() {
             return response;
         }

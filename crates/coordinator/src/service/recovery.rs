@@ -14,9 +14,7 @@ use shardfold_core::protocol::records::ActionRecord;
 
 use super::aggregator_calls::{is_reachable, read_part};
 use super::history_reader::HistoryReader;
-use super::restore_check::{
-    build_beginning, format_silent_names, has_begun_timeline, propose_command, propose_command_as,
-};
+use super::restore_check::{format_silent_names, has_begun_timeline, propose_command, propose_command_as};
 use crate::clock::get_wall_time;
 use crate::consensus::{Continuity, RaftNode};
 
@@ -105,7 +103,7 @@ pub async fn recover_state(
     let is_restart =
         continuity != Continuity::Unknown && (options.trust_disks || reports.has_quorum(&machine.read_state()));
     if machine.read_state().get_suspension().is_none() && (skipped.is_empty() || is_restart) {
-        let command = Command::Timeline(build_beginning(&raft_node, continuity));
+        let command = Command::Timeline(TimelineCommand::Begin(TimelineId(rand::random())));
         return propose_command_as(&raft_node, (!skipped.is_empty()).then_some(caller), command).await;
     }
     if let Some(node) = outdated_node {

@@ -23,7 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::mirrors::check_position_report;
 use super::recovery::{Findings, recover_state};
-use crate::clock::{get_boot_time, get_wall_time};
+use crate::clock::get_boot_time;
 use crate::consensus::{Continuity, RaftNode, get_metrics};
 use crate::types::{Proposal, Raft};
 
@@ -62,11 +62,6 @@ pub async fn propose_command_as(raft_node: &RaftNode, caller: Option<Identity>, 
     result
         .ok_or_else(|| Error::new(ErrorCode::Unavailable, format!("{} is no longer the leader", raft_node.name)))?
         .map(drop)
-}
-
-pub fn build_beginning(raft_node: &RaftNode, continuity: Continuity) -> TimelineCommand {
-    let (timeline, is_copy) = (TimelineId(rand::random()), continuity == Continuity::Unknown);
-    raft_node.storage.machine.read_state().build_beginning(timeline, is_copy, get_wall_time())
 }
 
 /// An aggregator needs the model to start, and so to report what it has stored.
@@ -150,8 +145,7 @@ impl RestoreCheck {
         // A reelection can pass between two reviews, and a decision confirms only `term`.
         while raft.is_leader() && get_metrics(raft).current_term <= term {
             if !has_begun_timeline(&machine.read_state(), self.timeline) && self.is_confirmed() {
-                let beginning = build_beginning(&self.raft_node, *self.continuity.lock());
-                let _ = propose_command(&self.raft_node, beginning).await;
+                let _ = propose_command(&self.raft_node, TimelineCommand::Begin(TimelineId(rand::random()))).await;
             }
             if has_begun_timeline(&machine.read_state(), self.timeline) {
                 self.raft_node.confirm_log().await;

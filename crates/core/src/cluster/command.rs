@@ -141,6 +141,10 @@ pub enum Command {
         #[serde(default)]
         gradient_base: GradientBase,
     },
+    /// Records that a write quorum has stored the opening, and starts the round's timers.
+    AnnounceRound {
+        round: RoundId,
+    },
     DropSites {
         round: RoundId,
         drops: Vec<(SiteId, Error)>,

@@ -30,6 +30,7 @@ impl Command {
             }
             Self::ConfirmRemoval { .. } => FeatureVersion::V5,
             Self::SetContentProof { .. } | Self::RepairModels(_) => FeatureVersion::V6,
+            Self::AnnounceRound { .. } => FeatureVersion::V7,
             Self::ChangeSettings(values) => {
                 values.iter().map(SettingValue::get_feature_version).fold(FeatureVersion::V7, Ord::max)
             }

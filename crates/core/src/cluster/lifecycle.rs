@@ -170,6 +170,7 @@ impl ClusterState {
             },
             request_id: None,
             state: RoundState::Open,
+            needs_announcement: false,
             base: options.base,
             update_rules: self.build_update_rules(options),
             min_sites: options.min_sites,
@@ -216,6 +217,7 @@ impl ClusterState {
         })?;
         self.assign_model(&mut round)?;
         self.record_opening_rules(&mut round);
+        round.needs_announcement = round.state == RoundState::Open && self.has_feature_version(FeatureVersion::V7);
         if self.has_feature_version(FeatureVersion::V4) {
             self.previous_max_staleness = self.get_last_max_staleness();
             self.step_base =

@@ -11,7 +11,7 @@ use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, TimelineId, Version};
 use crate::protocol::access::AccessChange;
 use crate::protocol::archive::{ArchiveChange, ArchiveDestination};
-use crate::protocol::control::{Invitation, NewSite, RoundChange, Schedule};
+use crate::protocol::control::{Invitation, NewSite, RoundChange};
 use crate::protocol::metadata::{MetadataHead, PositionReport};
 use crate::settings::{ClusterSettings, SettingValue};
 
@@ -283,28 +283,6 @@ fn merged_archive_follows_its_last_start_or_stop() {
         let [mut restored, lost] = logs;
         merge_log(&mut restored, &lost);
         assert_eq!(restored.state.archives.len(), expected_count, "{feature_version} {changes:?}");
-    }
-}
-
-#[test]
-fn restore_skips_the_numbers_that_the_schedule_can_have_used() {
-    let build_restored = |every_ms: Option<u64>| {
-        let mut fixture = Fixture::new(2, 2, 2);
-        let build_schedule = |every_ms| Schedule { every_ms, options: build_options(None), is_base_latest: false };
-        fixture.commit(Command::SetSchedule(every_ms.map(build_schedule)));
-        fixture
-    };
-    for (every_ms, expected_round) in [(None, 1), (Some(60_000), 2), (Some(1000), 5)] {
-        let [mut merged, mut copied, mut restarted, mut lost] = [every_ms; 4].map(build_restored);
-        lost.commit(set_site_timeout(21_000));
-        merged.now_ms += 3500;
-        merge_log(&mut merged, &lost);
-        for (fixture, is_copy) in [(&mut copied, true), (&mut restarted, false)] {
-            let beginning = fixture.state.build_beginning(TimelineId(9), is_copy, fixture.now_ms + 3500);
-            commit_timeline(fixture, beginning);
-        }
-        let next_rounds = [merged, copied, restarted].map(|fixture| fixture.state.get_next_round().0);
-        assert_eq!(next_rounds, [expected_round, expected_round, 1], "every_ms={every_ms:?}");
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod access;
 mod actions;
+mod announcement;
 mod archives;
 mod command;
 mod feature_gates;
@@ -277,6 +278,7 @@ impl ClusterState {
             Command::RaiseFeatureVersion(raised) => self.raise_feature_version(raised)?,
             Command::RepairModels(names) => self.repair_models(names),
             Command::MoveSlices(moves) => self.move_slices(moves),
+            Command::AnnounceRound { round } => self.announce_round(round)?,
             Command::ChangeRound { round, change } => self.change_round(round, change)?,
             Command::Offer { round, site, offer, base, waited_ms } => {
                 self.record_offer(round, site, offer, base, waited_ms)?

@@ -274,9 +274,6 @@ impl ClusterState {
         }
         if self.has_feature_version(FeatureVersion::V7) {
             self.mark_possible_registrations();
-            if !has_further_log {
-                self.skip_scheduled_rounds(recovery.wall_time_ms);
-            }
         }
         if is_v4 {
             self.skip_aggregators(recovery.skipped_aggregators, recovery.wall_time_ms);

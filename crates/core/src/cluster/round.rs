@@ -25,6 +25,9 @@ pub struct Round {
     /// `None` when the schedule opened the round.
     pub request_id: Option<u64>,
     pub state: RoundState,
+    /// Set from the opening to `Command::AnnounceRound`, from feature version 7 on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_announcement: bool,
     pub base: Option<RoundId>,
     #[serde(default)]
     pub step: Option<Arc<Step>>,
@@ -51,7 +54,7 @@ pub struct Round {
     /// The time without a leader while the round was open.
     #[serde(default)]
     pub outage_ms: u64,
-    /// How far clock steps have moved the times above.
+    /// How far the announcement and clock steps have moved the times above.
     #[serde(default)]
     pub clock_shift_ms: i64,
     pub ended_at_ms: Option<UnixMillis>,

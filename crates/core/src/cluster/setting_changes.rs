@@ -178,10 +178,6 @@ impl Timelines {
         self.setting_changes.contains_key(&setting.build_key())
     }
 
-    pub(super) fn get_change_time(&self, setting: Setting) -> Option<UnixMillis> {
-        self.setting_changes.get(&setting.build_key()).map(|change| change.time_ms)
-    }
-
     /// Returns whether this log has changed `setting` since it diverged from `other`.
     pub(super) fn has_own_change(&self, setting: Setting, other: &Self) -> bool {
         let change = self.setting_changes.get(&setting.build_key());

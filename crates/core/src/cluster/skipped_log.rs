@@ -3,14 +3,11 @@
 //! Those entries may have opened, committed and pinned any number of rounds. The cluster therefore continues at round
 //! numbers that they cannot have reached. Until the skipped aggregators return or are removed, it also deletes nothing
 //! that they may need, and does not call any earlier round the latest.
-//!
-//! No aggregator at all may have seen the last openings of a schedule, so every restore skips the numbers of those.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::setting_changes::Setting;
 use super::{ClusterState, FeatureVersion};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{NodeName, RoundId, RoundSet, UnixMillis};
@@ -24,9 +21,6 @@ pub(super) struct SkippedLog {
     last_round: RoundId,
     /// An aggregator that could not store heads may have sums of these rounds.
     first_rounds: RoundSet,
-    /// Like `last_round`, for `skip_scheduled_rounds`.
-    #[serde(default)]
-    last_scheduled_round: RoundId,
 }
 
 impl SkippedLog {
@@ -50,24 +44,13 @@ impl SkippedLog {
 
     pub fn merge_rounds(&mut self, other: &Self) {
         self.last_round = self.last_round.max(other.last_round);
-        self.last_scheduled_round = self.last_scheduled_round.max(other.last_scheduled_round);
         self.first_rounds |= &other.first_rounds;
     }
 }
 
 impl ClusterState {
     pub(super) fn get_next_round(&self) -> RoundId {
-        let skipped = &self.timelines.skipped_log;
-        RoundId(self.last_round.max(skipped.last_round).max(skipped.last_scheduled_round).0 + 1)
-    }
-
-    /// Follows a restore. It skips one number for each interval of the schedule that has begun since its last known opening.
-    pub(super) fn skip_scheduled_rounds(&mut self, wall_time_ms: UnixMillis) {
-        let Some(schedule) = &self.schedule else { return };
-        let since_ms = self.scheduled_at_ms.or(self.timelines.get_change_time(Setting::Schedule)).unwrap_or_default();
-        let now_ms = self.applied_at_ms.max(wall_time_ms.saturating_add_signed(self.clock_offset_ms));
-        let interval_count = now_ms.saturating_sub(since_ms) / schedule.every_ms;
-        self.timelines.skipped_log.last_scheduled_round = RoundId(self.get_next_round().0 + interval_count);
+        RoundId(self.last_round.max(self.timelines.skipped_log.last_round).0 + 1)
     }
 
     /// Returns the numbers that this log and those merged into it have used.

@@ -87,6 +87,13 @@ impl Fixture {
 
     pub fn open_round(&mut self, options: RoundOptions) {
         self.commit(Command::OpenRound { request_id: self.state.version.0, options });
+        self.announce_round();
+    }
+
+    pub fn announce_round(&mut self) {
+        if let Some(round) = self.state.find_unannounced_round() {
+            self.commit(Command::AnnounceRound { round });
+        }
     }
 
     pub fn get_round(&self) -> &Round {

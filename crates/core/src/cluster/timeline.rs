@@ -24,11 +24,6 @@ use crate::settings::NodeSpec;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TimelineCommand {
     Begin(TimelineId),
-    /// Like `Begin`, for coordinators that know their disks to be copies. It needs feature version 7.
-    BeginOnCopy {
-        timeline: TimelineId,
-        wall_time_ms: UnixMillis,
-    },
     /// Refuses every other kind of command from now on, if `report` names entries that this log lacks.
     Suspend {
         node: NodeName,
@@ -145,6 +140,7 @@ impl Timelines {
             Command::Timeline(_) => {}
             _ if let Some(suspension) = &self.suspension => return Err(suspension.clone()),
             Command::Register { .. }
+            | Command::AnnounceRound { .. }
             | Command::Offer { .. }
             | Command::Decline { .. }
             | Command::MoveSlices(_)
@@ -219,14 +215,6 @@ impl ClusterState {
             || !is_recovered && !self.has_reached(report.assigned)
     }
 
-    /// Returns the entry that begins `timeline` if no aggregator has reported a later state.
-    pub fn build_beginning(&self, timeline: TimelineId, is_copy: bool, wall_time_ms: UnixMillis) -> TimelineCommand {
-        match is_copy && self.has_feature_version(FeatureVersion::V7) {
-            true => TimelineCommand::BeginOnCopy { timeline, wall_time_ms },
-            false => TimelineCommand::Begin(timeline),
-        }
-    }
-
     /// `previous_version` is the state's version before this entry.
     pub(super) fn apply_timeline_command(&mut self, previous_version: Version, command: TimelineCommand) -> Result<()> {
         match (command, self.timelines.suspension.clone()) {
@@ -237,10 +225,6 @@ impl ClusterState {
                 }
                 self.end_timeline(previous_version);
                 self.begin_timeline(timeline);
-            }
-            (TimelineCommand::BeginOnCopy { timeline, wall_time_ms }, _) => {
-                self.apply_timeline_command(previous_version, TimelineCommand::Begin(timeline))?;
-                self.skip_scheduled_rounds(wall_time_ms);
             }
             (TimelineCommand::Suspend { node, report }, None) => {
                 // First, because the aggregator cannot have seen this entry, but may have seen another of its version.

@@ -56,8 +56,11 @@ impl Round {
     }
 
     /// Returns when an open round closes. After an outage that is later than the cutoff, but only for the sites that
-    /// were waiting for a leader.
+    /// were waiting for a leader. An unannounced round does not close.
     pub fn get_closing_time(&self) -> UnixMillis {
+        if self.is_unannounced() {
+            return UnixMillis::MAX;
+        }
         let (outage_ms, reconnected_at_ms) = self.split_outages();
         let extension_ms = if outage_ms > 0 { outage_ms + compute_reconnection_ms(outage_ms) } else { 0 };
         self.cutoff_at_ms.saturating_add(extension_ms).max(reconnected_at_ms)

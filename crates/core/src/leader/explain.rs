@@ -69,7 +69,9 @@ pub(super) fn list_logged_findings(round: &Round) -> Vec<String> {
     let mut findings = Vec::new();
     findings.extend(round.abort_reason.iter().map(|reason| format!("The round was aborted: {reason}.")));
     let undecided: Vec<SiteId> = round.iterate_undecided_sites().collect();
-    if !undecided.is_empty() {
+    if round.is_unannounced() {
+        findings.push("The round starts once aggregators in two failure domains have stored its opening.".into());
+    } else if !undecided.is_empty() {
         findings
             .push(format!("The round is waiting for an offer from {}, or for the cutoff.", format_sites(&undecided)));
     } else if round.state != RoundState::Aborted {

@@ -5,6 +5,7 @@
 
 mod access;
 mod aggregators;
+mod announcement;
 mod archives;
 mod assignment;
 mod attempts;
@@ -77,7 +78,7 @@ const SLICES_PER_PLAN_INTERVAL: u64 = 2048;
 pub enum Topic {
     Site(SiteId),
     Aggregator(NodeName),
-    /// A round opened or ended.
+    /// A round opened, was announced or ended.
     Rounds,
     /// An aggregator reported.
     Reports,
@@ -143,6 +144,8 @@ pub struct Leader {
     synced_version: Option<Version>,
     /// The last round, and whether it was live, at `synced_version`.
     synced_round: (RoundId, bool),
+    /// Whether that round was unannounced.
+    was_unannounced: bool,
     ticked_version: Version,
     has_urgent_work: bool,
     aggregators: Aggregators,
@@ -177,6 +180,7 @@ impl Leader {
             last_change_at_ms: now_ms,
             synced_version: None,
             synced_round: (state.last_round, false),
+            was_unannounced: false,
             ticked_version: state.version,
             has_urgent_work: true,
             aggregators: Aggregators::new(seed),
@@ -318,6 +322,11 @@ impl Leader {
             self.aggregators.mark_all_assignments_changed();
         }
         if let (Some(live), Some(round)) = (&mut self.live, live_round) {
+            if std::mem::replace(&mut self.was_unannounced, round.is_unannounced()) && !round.is_unannounced() {
+                live.deadline_at_ms = live.deadline_at_ms.max(round.deadline_at_ms);
+                self.publisher_seen_at = now;
+                self.changed_topics.insert(Topic::Rounds);
+            }
             live.sync_round(round, &self.clock, &mut self.changed_topics);
             let is_norm_checked = norms::is_check_needed(state, round);
             if std::mem::replace(&mut live.is_norm_checked, is_norm_checked) != is_norm_checked {

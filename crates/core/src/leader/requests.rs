@@ -1,6 +1,7 @@
 //! Maps each request to a reply or a command.
 
 use super::access::{handle_certificate_report, propose_change};
+use super::announcement::{build_announcement_error, find_withheld_round};
 use super::authorization::{authorize_request, get_participant, is_known};
 use super::records::{HistoryPage, build_inclusion};
 use super::round_options::check_new_options;
@@ -116,7 +117,7 @@ fn is_awaited_round(round: &Round, after: RoundId, identity: &Identity) -> bool 
         Identity::Site { site, .. } => round.shape.kind == RoundKind::Average && round.is_invited(*site),
         _ => true,
     };
-    round.shape.round > after && round.state == RoundState::Open && is_invited
+    round.shape.round > after && round.state == RoundState::Open && !round.is_unannounced() && is_invited
 }
 
 fn wait_or_respond(may_wait: bool, topic: Topic, response: impl FnOnce() -> Response) -> Step {
@@ -196,6 +197,9 @@ impl Leader {
     ) -> Result<Step> {
         let respond = Step::Respond;
         let propose = Step::Propose;
+        if let Some(round) = find_withheld_round(state, request) {
+            return Ok(wait_or_respond(may_wait, Topic::Rounds, || Response::Error(build_announcement_error(round))));
+        }
         Ok(match request {
             &Request::GetModel { with_layout, round } => {
                 let id = round.unwrap_or(RoundId(u64::MAX));

@@ -45,6 +45,7 @@ impl Cluster {
 
     fn commit_round(&mut self, opened: &Round) {
         let round = opened.shape.round;
+        _ = self.apply_command(None, Command::AnnounceRound { round });
         if let Some(site) = opened.iterate_undecided_sites().next() {
             let updates = Some(opened.get_update_kind());
             let offer = Offer { weight: 1, digest: Digest(self.random.random()), updates, ..Offer::default() };

@@ -1,5 +1,6 @@
 //! Tests of the leader against scripted aggregators. The simulator tests it against real fold engines.
 
+mod announcement;
 mod attempts;
 mod capacity;
 mod copies;
@@ -83,6 +84,7 @@ impl Harness {
         let mut step = self.handle_request(identity, &request, false);
         if let Step::Propose(command) = step {
             let result = self.fixture.apply(command);
+            self.fixture.announce_round();
             step = self.leader.complete_request(&self.fixture.state, Some(identity), &request, result);
         }
         if let Step::ReadHistory(page) = step {
@@ -128,6 +130,7 @@ impl Harness {
         for (proposal, command) in actions.proposals {
             self.fixture.commit(command.clone());
             self.proposals.push(command);
+            self.fixture.announce_round();
             self.leader.finish_proposal(proposal);
         }
     }

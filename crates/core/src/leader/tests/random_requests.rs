@@ -205,6 +205,7 @@ impl Harness {
             let _ = self.fixture.apply(command);
             self.leader.finish_proposal(proposal);
         }
+        self.fixture.announce_round();
     }
 
     fn restart_cluster(&mut self, boot_id: u64) {
