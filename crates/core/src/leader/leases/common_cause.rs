@@ -83,6 +83,8 @@ fn misses_live_sites(aggregator: &Aggregator, lost_sites: &[SiteId]) -> bool {
 pub(super) struct RecentReturns {
     /// The time of each return, and the length of the absence before it.
     returns: VecDeque<(u64, u64)>,
+    /// The last `DelayFactors::min_timeout_ms` above 0, and the time until which it applies.
+    held_timeout: (u64, u64),
 }
 
 impl RecentReturns {
@@ -96,6 +98,17 @@ impl RecentReturns {
         {
             self.returns.push_back((now, now - since));
         }
+    }
+
+    /// Returns `factors.min_timeout_ms`, or its last value for one more poll. The first sites to return from a common pause
+    /// would otherwise end it, just before the heartbeats of the others arrive.
+    pub fn hold_min_timeout_ms(&mut self, review: &Review, factors: &DelayFactors) -> u64 {
+        let now = review.clock.get_now();
+        if factors.min_timeout_ms > 0 {
+            self.held_timeout = (factors.min_timeout_ms, now + review.limits.poll_ms);
+        }
+        let (timeout_ms, held_until) = self.held_timeout;
+        if now < held_until { timeout_ms } else { 0 }
     }
 
     /// Returns twice the absence from which a group of sites has returned within the last timeout, or 0.

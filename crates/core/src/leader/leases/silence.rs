@@ -47,8 +47,9 @@ impl SiteMonitor {
                 (record.absent_ms, record.silent_ms) = (0, 0);
             }
         }
+        let held_timeout_ms = self.recent_returns.hold_min_timeout_ms(review, &factors);
         self.min_timeout_ms =
-            self.recent_returns.compute_min_timeout_ms(review, factors.missing_count).max(factors.min_timeout_ms);
+            self.recent_returns.compute_min_timeout_ms(review, factors.missing_count).max(held_timeout_ms);
         self.is_delay_common = factors.cluster_factor > 1 || self.min_timeout_ms > review.limits.get_timeout_ms();
     }
 

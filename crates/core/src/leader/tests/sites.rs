@@ -252,6 +252,19 @@ fn drop_the_last_sites_within_two_timeouts_once_the_others_are_accepted() {
 }
 
 #[test]
+fn keep_the_last_site_to_return_from_a_common_pause() {
+    let mut harness = start_half_accepted_round();
+    (120..=200).for_each(|site| harness.fixture.drop_site(site));
+    let is_dropped = |harness: &Harness| harness.fixture.get_round().members[&SiteId(117)].is_dropped;
+    harness.run_scripted(35, |harness, elapsed_ms| harness.set_silence(0, &[117], elapsed_ms));
+    harness.send_heartbeats(118..=119);
+    harness.run_for(500);
+    assert!(!is_dropped(&harness));
+    harness.run_for(1000);
+    assert!(is_dropped(&harness));
+}
+
+#[test]
 fn keep_the_timeout_of_an_outage_while_a_few_other_sites_restart() {
     let mut harness = Harness::new(3000, 2, 2);
     harness.start_round(None);
