@@ -1,15 +1,26 @@
 """Fixtures for the tests of the installed `shardfold` package."""
 
 import multiprocessing
+import shutil
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from support import CONTEXT, SITES, build_model, run_rank
 
 import shardfold
+
+
+@pytest.fixture(scope="session", autouse=True)
+def cache_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    """The fork server of the ranks inherits the variable, so it is the same in all tests."""
+    path = tmp_path_factory.mktemp("cache")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_CACHE_HOME", str(path))
+        yield path / "shardfold"
 
 
 @pytest.fixture(scope="session")
@@ -20,14 +31,19 @@ def session_cluster() -> Iterator[shardfold.LocalCluster]:
 
 @pytest.fixture
 def cluster(
-    request: pytest.FixtureRequest, session_cluster: shardfold.LocalCluster
+    request: pytest.FixtureRequest, session_cluster: shardfold.LocalCluster, cache_directory: Path
 ) -> Iterator[shardfold.LocalCluster]:
-    """A shared cluster for `build_model`, with no live round. No test's update equals its latest commit."""
+    """A shared cluster for `build_model`, with no live round. No test's update equals one of its commits."""
+    operator = session_cluster.connect_operator()
+    shutil.rmtree(cache_directory, ignore_errors=True)
     # A module that overrides `session_cluster` has another model, and publishes it in each test.
     if not hasattr(request.module, "session_cluster"):
-        session_cluster.connect_operator().publish(build_model(999).state_dict(), progress=False)
+        earlier_rounds = operator.list_rounds()
+        operator.publish(build_model(999).state_dict(), progress=False)
+        for summary in earlier_rounds:
+            if summary["state"] == "committed" and not summary["is_deleted"]:
+                operator.delete_round(summary["round"])
     yield session_cluster
-    operator = session_cluster.connect_operator()
     if live_round := operator.get_status()["live_round"]:
         with suppress(shardfold.RefusedError):  # The upload of a cancelled call can have completed it since.
             operator.abort_round(live_round["summary"]["round"])
