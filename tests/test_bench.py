@@ -254,12 +254,25 @@ def test_caches_serve_the_downloads(tmp_path):
     assert report["download_cache_bytes"] > 0.5 * report["download_wire_bytes"]
 
 
-def test_production_rate_reports_the_period_of_production(tmp_path):
+@pytest.mark.parametrize(
+    ("dtypes", "expected_scale", "download_fraction"),
+    [
+        ({}, 500, 1),
+        ({"dtype": "bf16"}, 250, 1),
+        ({"update_dtype": "mxfp8", "result_dtype": "bf16"}, 500, 0.5),
+    ],
+)
+def test_production_rate_reports_the_period_of_production(
+    tmp_path, dtypes, expected_scale, download_fraction
+):
     cores = ",".join(map(str, os.sched_getaffinity(0)))
     options = {"sites": 20, "update_size": "3.75MB", "aggregator_cores": cores, "site_cores": cores}
-    report = run_bench(tmp_path, workload="production-rate", dropout_fraction=0, **options).expect_success()
+    report = run_bench(
+        tmp_path, workload="production-rate", dropout_fraction=0, **options, **dtypes
+    ).expect_success()
     assert (report["verified"], report["accepted_count"]) == (True, 20)
-    assert report["production_period_seconds"] == pytest.approx(500 * report["period_seconds"])
+    assert report["download_bytes"] == 20 * 3_750_000 * download_fraction
+    assert report["production_period_seconds"] == pytest.approx(expected_scale * report["period_seconds"])
     assert report["site_cpu_seconds"] > 0
 
 

@@ -24,6 +24,15 @@ def test_names_the_ingress_when_sites_fill_it():
     assert (plan["bottleneck"], plan["closes_in_time"], plan["remedies"]) == ("aggregator ingress", True, [])
 
 
+def test_narrow_dtypes_shorten_the_transfers_and_their_bounds():
+    options = f"{HARDWARE} --uplink 2MB/s --update-dtype mxfp8 --result-dtype bf16"
+    exit_code, plan = run_plan(options)
+    assert (exit_code, plan["lower_bound_seconds"]) == (0, pytest.approx(25.6 * 33 / 128))
+    assert 12.8 <= plan["download_seconds"] < 12.8 * 1.1
+    assert 1 < plan["lower_bound_ratio"] < 1.3
+    assert run_plan(f"{options} --dtype bf16")[0] == 2
+
+
 def test_names_a_remedy_when_the_round_does_not_close():
     exit_code, plan = run_plan(f"{HARDWARE} --uplink 100KB/s --period 2m")
     assert exit_code == 0

@@ -6,6 +6,7 @@ RoundState = Literal["open", "closed", "committed", "aborted"]
 RoundKind = Literal["average", "publish"]
 UpdateKind = Literal["weights", "deltas"]
 UpdateDtype = Literal["f32", "bf16", "mxfp8", "mxfp4"]
+ResultDtype = Literal["f32", "bf16"]
 Statistic = Literal["norm", "max_magnitude"]
 
 
@@ -93,6 +94,7 @@ class RoundView(_RoundBase):
     optimizer: dict[str, Any] | None
     updates: UpdateKind
     update_dtype: UpdateDtype
+    result_dtype: ResultDtype
     max_staleness: int
     stale_bases: list[int]
     may_hold_statistics: bool
@@ -228,6 +230,7 @@ class RoundRecord(TypedDict):
     optimizer: dict[str, Any] | None
     updates: UpdateKind
     update_dtype: UpdateDtype
+    result_dtype: ResultDtype
     max_staleness: int
     opened_at_ms: int
     cutoff_at_ms: int

@@ -128,8 +128,9 @@ impl RoundResult {
         Self(result)
     }
 
+    /// New tensors keep the model's F32 whether or not the round has rounded their values.
     fn encode_tensor_specs(&self) -> String {
-        describe_tensors(&self.0.layout).to_string()
+        describe_tensors(&self.0.build_unrounded_layout()).to_string()
     }
 }
 
@@ -197,30 +198,20 @@ impl Client {
         options: &str,
         on_poll: PollCallback<'_>,
     ) -> PyResult<String> {
-        let UploadArguments {
-            round,
-            weight,
-            base,
-            updates,
-            is_unchanged_allowed,
-            max_rate,
-            until,
-            is_uncompressed,
-            change,
-        } = parse_arguments(options)?;
+        let arguments: UploadArguments = parse_arguments(options)?;
         let (reference, _reference_lease) = reference.as_ref().map(Location::build_update).unzip();
-        let max_rate = parse_max_rate(max_rate)?;
         let options = SubmitOptions {
-            weight,
-            base,
-            updates,
-            is_unchanged_allowed,
-            max_rate,
-            until,
-            is_uncompressed,
+            weight: arguments.weight,
+            base: arguments.base,
+            updates: arguments.updates,
+            is_unchanged_allowed: arguments.is_unchanged_allowed,
+            max_rate: parse_max_rate(arguments.max_rate)?,
+            until: arguments.until,
+            is_uncompressed: arguments.is_uncompressed,
             reference,
             ..Default::default()
         };
+        let (round, change) = (arguments.round, arguments.change);
         let progress = options.progress.clone();
         let upload = move |client: shardfold_client::Client, update| async move {
             match round {
@@ -281,11 +272,11 @@ impl Client {
         output: Option<PathBuf>,
         on_poll: PollCallback<'_>,
     ) -> PyResult<RoundResult> {
-        let (client, selector) = (self.clone_client(), parse_arguments(selector)?);
+        let (client, (selector, version)) = (self.clone_client(), parse_arguments(selector)?);
         let future = async move {
             match output {
-                Some(output) => client.find_result_for_output(selector, &output).await,
-                None => client.find_result(selector).await,
+                Some(output) => client.find_result_for_output(selector, version, &output).await,
+                None => client.find_result_version(selector, version).await,
             }
         };
         self.wait_for_future(py, future, &Progress::default(), on_poll).map(RoundResult)

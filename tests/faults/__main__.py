@@ -79,6 +79,7 @@ def run_clusters(arguments: argparse.Namespace) -> int:
                 memory_limit_bytes=arguments.memory_limit_bytes,
                 ingress_rates=tuple(arguments.ingress_rates),
                 has_training=arguments.training,
+                has_narrow_dtypes=arguments.narrow,
                 failpoints=arguments.failpoints,
             )
             directory = arguments.output_directory.resolve() / f"seed-{options.seed}"
@@ -127,6 +128,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--ingress-rates", nargs="+", default=[], help="of the first aggregators, such as 4MB/s")
     run.add_argument("--failpoints", help="to enable in every process, such as bug-double-count=return")
     run.add_argument("--training", action="store_true", help="add optimizers, model changes and revocations")
+    run.add_argument("--narrow", action="store_true", help="draw each round's update and result dtypes")
     run.add_argument("--cache", action="store_true", help="offer readers a faulty nginx cache")
     run.set_defaults(run_command=run_clusters)
 

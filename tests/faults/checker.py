@@ -30,6 +30,7 @@ from tests.faults.history import (
     compute_digest,
 )
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_USAGE
+from tests.support.narrowing import narrow_model, round_result
 from tests.support.optimizer import ExpectedRound
 from tests.support.reference import compute_model_mean, generate_vector
 
@@ -191,7 +192,8 @@ class _Checker:
             yield Violation("P3", f"{outcome} does not satisfy {opened}")
             return
         fetches = self.select_records(Fetch, round=outcome.round, exit_code=0)
-        digests = {fetch.digest for fetch in fetches}
+        digests = {fetch.digest for fetch in fetches if not fetch.dtype}
+        unrounded_digests = {fetch.digest for fetch in fetches if fetch.dtype}
         verifications = self.select_records(Verification, round=outcome.round)
         for problem in (problem for verification in verifications for problem in verification.problems):
             yield Violation("P2", f"round {outcome.round}: {problem}")
@@ -204,6 +206,11 @@ class _Checker:
             yield Violation("P2", f"round {outcome.round} differs from the reference over {outcome.accepted}")
         for digest in digests & set(expected_rounds):
             self.expected_rounds[outcome.round] = expected_rounds[digest]
+            expected = expected_rounds[digest]
+            if unrounded_digests - {compute_digest((expected.result | expected.master_weights)["vector"])}:
+                yield Violation(
+                    "P2", f"the unrounded result of round {outcome.round} differs from the reference"
+                )
             for stored in self.select_records(StoredCopies, round=outcome.round):
                 yield from self.check_copies(opened, stored, expected_rounds[digest].result["vector"])
 
@@ -250,13 +257,18 @@ class _Checker:
         for choice in itertools.product(*possible_updates):
             updates, weights = {}, {}
             for site, (update_seed, weight) in zip(outcome.accepted, choice, strict=True):
-                updates[site] = {"vector": generate_vector([update_seed, site], element_count)}
+                updates[site] = narrow_model(
+                    {"vector": generate_vector([update_seed, site], element_count)}, opened.update_dtype
+                )
                 weights[site] = weight
             if opened.step:
-                reference = base.apply_step(updates, weights, **opened.step)
+                reference = base.apply_step(updates, weights, result_dtype=opened.result_dtype, **opened.step)
+            elif updates:
+                mean = compute_model_mean(updates, weights)
+                reference = ExpectedRound(round_result(mean) if opened.result_dtype == "bf16" else mean, mean)
             else:
-                reference = ExpectedRound(compute_model_mean(updates, weights)) if updates else base
-            yield compute_digest(reference.result["vector"]), reference
+                reference = base
+            yield compute_digest(reference.result["vector"].astype(np.float32)), reference
 
     def check_fetch(self, fetch: Fetch) -> Iterator[Violation]:
         """A download is a committed round that is not stale, or an error without output."""

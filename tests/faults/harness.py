@@ -45,6 +45,7 @@ from tests.faults.training import Trainer
 from tests.support.cluster import Cluster
 from tests.support.command import FAILPOINTS_BINARY, wait_until
 from tests.support.memory import MemoryMonitor
+from tests.support.narrowing import NARROW_DTYPES
 from tests.support.network import can_isolate_network
 
 # The numeric order of these IDs differs from their order as text.
@@ -72,6 +73,7 @@ class Options:
     With `has_late_site`, each round has a site that only that deadline can drop.
     With `has_site_outage`, 45% of the sites freeze together in each round.
     With `has_cache`, readers are offered an HTTP cache that has faults of its own.
+    With `has_narrow_dtypes`, each round draws its update and result dtypes.
     """
 
     seed: int
@@ -91,6 +93,7 @@ class Options:
     has_late_site: bool = False
     has_site_outage: bool = False
     has_cache: bool = False
+    has_narrow_dtypes: bool = False
 
     def list_kinds(self) -> list[str]:
         kinds = self.kinds or (BASIC_KINDS if self.is_basic else FAILURE_KINDS)
@@ -111,6 +114,14 @@ def record_history(directory: Path, options: Options) -> Path:
     finally:
         cluster.close()
     return history.path
+
+
+def choose_dtypes(generator: random.Random, options: dict) -> dict[str, object]:
+    """Adds dtypes to a round's `options`. Only deltas can be narrow."""
+    options = dict(options)
+    if options.get("step", options).get("updates") == "deltas":
+        options["update_dtype"] = generator.choice(NARROW_DTYPES)
+    return options | {"result_dtype": generator.choice(["bf16", "bf16", "f32"])}
 
 
 class _Harness:
@@ -287,7 +298,7 @@ class _Harness:
             self.record_copies(round_number)
         for round_number in filter(None, (previous_number, number)):
             self.recorder.show_round(round_number)
-            self.recorder.fetch_round(SITES[2], round_number)
+            self.fetch_versions(round_number)
         self.trainer.record_revoked_access()
         self.wait_for_cleanup()
 
@@ -300,9 +311,18 @@ class _Harness:
             options = self.trainer.lose_changes(generator)
         elif self.options.has_training:
             options = self.trainer.prepare_round(generator)
+        if self.options.has_narrow_dtypes:
+            options = choose_dtypes(
+                generator, options if self.options.has_training else {"updates": "deltas"}
+            )
         if not is_restore:
             self.injector.prepare_fault(fault)
         return options
+
+    def fetch_versions(self, round_number: int) -> None:
+        self.recorder.fetch_round(SITES[2], round_number)
+        if self.options.has_narrow_dtypes:
+            self.recorder.fetch_round(SITES[2], round_number, dtype="f32")
 
     def record_copies(self, round_number: int) -> None:
         start = time.time()
@@ -326,7 +346,7 @@ class _Harness:
             self.cluster.kill_nodes(*nodes)
             start = time.time()
             for round_number in self.committed_rounds[-KEEP_ROUNDS:]:
-                self.recorder.fetch_round(SITES[2], round_number)
+                self.fetch_versions(round_number)
             self.history.add_record(MachineFault("extra:final-read", nodes, "intact", start, time.time()))
             self.cluster.start_nodes(*nodes)
 

@@ -48,6 +48,8 @@ class Open:
     element_count: int | None = None
     base: int | None = None
     step: dict | None = None
+    update_dtype: str = "f32"
+    result_dtype: str = "f32"
 
 
 @dataclass(frozen=True)
@@ -103,7 +105,10 @@ class Submit:
 
 @dataclass(frozen=True)
 class Fetch:
-    """One `fetch` process. `requested_round` is None for the latest, `digest` if no output appeared."""
+    """One `fetch` process. `requested_round` is None for the latest, `digest` if no output appeared.
+
+    `dtype` is "f32" for the unrounded result.
+    """
 
     requested_round: int | None
     round: int | None
@@ -112,6 +117,7 @@ class Fetch:
     message: str
     start: float
     end: float
+    dtype: str | None = None
 
 
 @dataclass(frozen=True)

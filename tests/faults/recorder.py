@@ -39,6 +39,7 @@ class Recorder:
         self.history = history
         self.element_count = element_count
         self.last_round = 0
+        self.update_dtype = "f32"
         self._declaration: dict[str, object] = {}
 
     def open_round(
@@ -52,6 +53,8 @@ class Recorder:
         """Opens the next round. An attempt whose outcome is unknown is looked up before it is repeated."""
         start, options = time.time(), {"base": base, **(step or {}), **options}
         self._declaration = {"base": base, "updates": options.get("updates")}
+        dtypes = {name: str(options.get(name, "f32")) for name in ("update_dtype", "result_dtype")}
+        self.update_dtype = dtypes["update_dtype"]
 
         def try_open() -> int | None:
             result = self.cluster.run_command("round", "open", sites=sites, min_sites=min_sites, **options)
@@ -61,7 +64,17 @@ class Recorder:
 
         self.last_round = wait_until(try_open, "open round")
         self.history.add_record(
-            Open(self.last_round, sites, min_sites, start, time.time(), self.element_count, base, step)
+            Open(
+                self.last_round,
+                sites,
+                min_sites,
+                start,
+                time.time(),
+                self.element_count,
+                base,
+                step,
+                **dtypes,
+            )
         )
         return self.last_round
 
@@ -135,16 +148,19 @@ class Recorder:
             self.history.add_record(Submit(round_number, site, update_seed, weight, until, *answer))
             path.unlink()
 
-    def fetch_round(self, site: int | None, round_number: int | None, **options: object) -> None:
+    def fetch_round(
+        self, site: int | None, round_number: int | None, dtype: str | None = None, **options: object
+    ) -> None:
         output_path = self.cluster.get_output_path(".f32")
         start = time.time()
-        result = self.cluster.run_command("fetch", output_path, site=site, round=round_number, **options)
+        result = self.cluster.run_command(
+            "fetch", output_path, site=site, round=round_number, dtype=dtype, **options
+        )
         end = time.time()
         digest = compute_digest(np.fromfile(output_path, np.uint8)) if output_path.exists() else None
         fetched_round = result.last_line.get("round") if result.exit_code == 0 else None
-        self.history.add_record(
-            Fetch(round_number, fetched_round, digest, result.exit_code, _get_message(result), start, end)
-        )
+        answer = (result.exit_code, _get_message(result), start, end)
+        self.history.add_record(Fetch(round_number, fetched_round, digest, *answer, dtype))
         shutil.rmtree(output_path.parent)
 
     def _run_until_answered(self, *arguments: object, **options: object) -> Result:

@@ -17,6 +17,8 @@ from tests.support.workload import WIRE_FRACTION
 ON_TIME_WEIGHTS = {"healthy": 50, "until-accepted": 8, "restart": 8, "pause": 6, "conflict": 4, "corrupt": 1}
 _BEHAVIOUR_WEIGHTS = {**ON_TIME_WEIGHTS, "die": 2, "freeze": 1, "absent": 2, "late": 3, "at-cutoff": 3}
 HEALTHY_SITE_COUNT = 3
+# What `generate_vector` takes on the wire in each narrow dtype, with compression.
+MIN_WIRE_FRACTIONS = {"bf16": 0.38, "mxfp8": 0.25, "mxfp4": 0.1}
 
 
 @dataclass(frozen=True)
@@ -78,7 +80,8 @@ def run_site(recorder: Recorder, round_number: int, plan: SitePlan, events: Roun
 
     def submit_update(update_seed: int = plan.update_seed) -> AbstractContextManager[Process]:
         until = "accepted" if behaviour == "until-accepted" else "committed"
-        max_rate = f"{int(WIRE_FRACTION * 4 * recorder.element_count / plan.upload_seconds)}B/s"
+        wire_fraction = MIN_WIRE_FRACTIONS.get(recorder.update_dtype, WIRE_FRACTION)
+        max_rate = f"{int(wire_fraction * 4 * recorder.element_count / plan.upload_seconds)}B/s"
         return recorder.submit_update(
             round_number, plan.site, update_seed, plan.weight, until, max_rate=max_rate
         )

@@ -19,7 +19,7 @@ _ENCODED_PATH = re.compile(r"work/round-(?P<round>\d+)-slice-\d+-encoded-[0-9a-f
 _METADATA_PATH = re.compile(r"disk|metadata/(head|configuration|round-\d+|actions-\d+)")
 _RESULT_PATH = re.compile(
     r"(?:sums/round-|cold/\d+/)(?P<round>\d+)(?:-slice-|/)(?P<slice>\d+)"
-    r"-(?P<kind>(?i:final|velocity|firstmoment|secondmoment|masterweights))-[\w-]+"
+    r"-(?P<kind>(?i:final|velocity|firstmoment|secondmoment|masterweights|unrounded))-[\w-]+"
 )
 
 

@@ -44,6 +44,10 @@ CASES = {
     ),
     "training": Options(14, round_count=6, has_training=True),
     "training and rollbacks": Options(15, round_count=4, kinds=("rollback",), has_training=True),
+    "narrow dtypes": Options(
+        17, round_count=5, has_narrow_dtypes=True, failpoints="aggregator-mask-small-sums=return"
+    ),
+    "narrow dtypes and training": Options(18, round_count=5, has_narrow_dtypes=True, has_training=True),
     "partial restores": Options(16, round_count=4, kinds=(PARTIAL_RESTORE, "rollback"), has_training=True),
 }
 

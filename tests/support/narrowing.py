@@ -1,4 +1,4 @@
-"""The specified rounding of `--update-dtype` in NumPy, with the element types of `ml_dtypes`."""
+"""The rounding of `--update-dtype` and `--result-dtype` in NumPy, with the element types of `ml_dtypes`."""
 
 import ml_dtypes
 import numpy as np
@@ -22,10 +22,19 @@ def narrow_tensor(tensor: np.ndarray, dtype: str) -> np.ndarray:
     return rounded.reshape(-1)[: tensor.size].reshape(tensor.shape).astype(np.float32)
 
 
+def is_narrowable(name: str, tensor: np.ndarray) -> bool:
+    return tensor.dtype == np.float32 and not name.endswith(STATISTIC_SUFFIXES)
+
+
+def round_result(model: dict[str, np.ndarray]) -> dict[str, np.ndarray]:
+    return {
+        name: tensor.astype(ml_dtypes.bfloat16) if is_narrowable(name, tensor) else tensor
+        for name, tensor in model.items()
+    }
+
+
 def narrow_model(model: dict[str, np.ndarray], dtype: str) -> dict[str, np.ndarray]:
     return {
-        name: narrow_tensor(tensor, dtype)
-        if dtype != "f32" and tensor.dtype == np.float32 and not name.endswith(STATISTIC_SUFFIXES)
-        else tensor
+        name: narrow_tensor(tensor, dtype) if dtype != "f32" and is_narrowable(name, tensor) else tensor
         for name, tensor in model.items()
     }

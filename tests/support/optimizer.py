@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from tests.support.narrowing import round_result
 from tests.support.reference import AVERAGED_DTYPES, Tensors, compute_model_mean
 
 
@@ -15,7 +16,9 @@ class ExpectedRound:
     master_weights: Tensors = field(default_factory=dict)
     moments: dict = field(default_factory=dict)
 
-    def apply_step(self, submitted, weights, *, is_output_f32=False, optimizer, updates, **options):
+    def apply_step(
+        self, submitted, weights, *, is_output_f32=False, result_dtype="f32", optimizer, updates, **options
+    ):
         constants = {name: np.float32(value) for name, value in options.items()}
         stepped = ExpectedRound({})
         for name, mean in compute_model_mean(submitted, weights, round_to_input_dtype=False).items():
@@ -25,7 +28,9 @@ class ExpectedRound:
                 continue
             served_base = self.result[name].astype(np.float32)
             base = self.master_weights.get(name, served_base)
-            if name.endswith("running_var"):
+            if name.endswith("running_mean"):
+                result = mean if updates == "weights" else base + mean
+            elif name.endswith("running_var"):
                 result = mean if updates == "weights" else np.where(base + mean < 0, base, base + mean)
             else:
                 rounded_base = served_base.astype(dtype).astype(np.float32) if is_output_f32 else served_base
@@ -34,6 +39,8 @@ class ExpectedRound:
                 result = base - constants["learning_rate"] * step
             stepped.master_weights[name] = np.asarray(result)
             stepped.result[name] = np.asarray(result).astype(np.float32 if is_output_f32 else dtype)
+        if result_dtype == "bf16":
+            stepped.result = round_result(stepped.result)
         return stepped
 
     def _compute_step(self, moments, name, gradient, optimizer, constants):

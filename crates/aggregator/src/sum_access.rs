@@ -26,7 +26,7 @@ impl SumSource for Arc<Node> {
     fn get_sum(&self, identity: &Identity, key: SumKey) -> Result<StoredSum> {
         let is_allowed = match identity {
             Identity::Aggregator(_) => true,
-            Identity::Site { .. } if key.name.kind != SumKind::Final => false,
+            Identity::Site { .. } if !key.name.kind.is_result() => false,
             _ => self.state.lock().retention.is_kept_result(&key.name),
         };
         is_allowed.then(|| self.find_durable_sum(key)).flatten().ok_or_else(|| {
@@ -65,8 +65,9 @@ impl SumSource for Arc<Node> {
 }
 
 impl ResultSource for Arc<Node> {
-    fn find_listed_result(&self, round: RoundId) -> Option<SumName> {
-        self.state.lock().retention.find_listed_result(round)
+    fn find_listed_result(&self, round: RoundId, preferred_kind: SumKind) -> Option<SumName> {
+        let retention = &self.state.lock().retention;
+        retention.find_listed_sum(round, preferred_kind).or_else(|| retention.find_listed_result(round))
     }
 
     fn find_durable_sum(&self, key: SumKey) -> Option<StoredSum> {

@@ -24,6 +24,7 @@ mod step_count;
 mod stripes;
 mod submit;
 mod verify;
+mod widening;
 
 pub use archive::StoredObject;
 pub use client::Client;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use parking_lot::Mutex;
 use shardfold_core::digest::{Digest, SliceChecksum};
 use shardfold_core::download::tree::{self, BlockHash};
-use shardfold_core::geometry::{Geometry, get_length};
+use shardfold_core::geometry::{Geometry, Run, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::LaneType;
 
@@ -16,9 +16,11 @@ use crate::verify::{decode_values, encode_values};
 pub(crate) enum HashKind {
     /// The digest that a manifest has for a result with the bytes of an update.
     UpdateBytes,
+    /// The digest that a manifest has for a result with these bytes.
+    ResultBytes,
     /// A checksum of the averaged values of an update.
     UpdateValues,
-    /// `UpdateValues` of a result that is rounded to the dtypes of an update.
+    /// `UpdateValues` of a result that is converted to the dtypes of an update.
     ResultValues,
 }
 
@@ -67,26 +69,36 @@ impl SliceHasher {
         Some(tree::merge_hashes(&hashes))
     }
 
-    fn get_input_range(&self, slice: SliceIndex) -> Range<u64> {
-        self.geometry.get_input_range(self.geometry.get_slice_lanes(slice))
+    fn get_byte_range(&self, kind: HashKind, lanes: Range<u64>) -> Range<u64> {
+        match kind {
+            HashKind::UpdateBytes | HashKind::UpdateValues => self.geometry.get_input_range(lanes),
+            HashKind::ResultBytes | HashKind::ResultValues => self.geometry.get_output_range(lanes),
+        }
+    }
+
+    fn get_slice_range(&self, kind: HashKind, slice: SliceIndex) -> Range<u64> {
+        self.get_byte_range(kind, self.geometry.get_slice_lanes(slice))
     }
 
     fn count_blocks(&self, kind: HashKind, slice: SliceIndex) -> u32 {
         match kind {
-            HashKind::UpdateBytes => tree::count_blocks(get_length(&self.get_input_range(slice)) as u64),
+            HashKind::UpdateBytes | HashKind::ResultBytes => {
+                tree::count_blocks(get_length(&self.get_slice_range(kind, slice)) as u64)
+            }
             HashKind::UpdateValues | HashKind::ResultValues => self.geometry.get_block_count(slice),
         }
     }
 
     fn locate_block(&self, kind: HashKind, slice: SliceIndex, block: u32) -> Range<u64> {
         match kind {
-            HashKind::UpdateBytes => {
-                let Range { start, end } = self.get_input_range(slice);
+            HashKind::UpdateBytes | HashKind::ResultBytes => {
+                let Range { start, end } = self.get_slice_range(kind, slice);
                 let range = tree::locate_blocks(block..block + 1, end - start);
                 start + range.start..start + range.end
             }
-            HashKind::UpdateValues => self.geometry.get_input_range(self.geometry.get_block_lanes(slice, block)),
-            HashKind::ResultValues => self.geometry.get_output_range(self.geometry.get_block_lanes(slice, block)),
+            HashKind::UpdateValues | HashKind::ResultValues => {
+                self.get_byte_range(kind, self.geometry.get_block_lanes(slice, block))
+            }
         }
     }
 
@@ -108,32 +120,34 @@ impl SliceHasher {
     }
 
     fn hash_block(&self, kind: HashKind, slice: SliceIndex, block: u32, bytes: &[u8]) -> BlockHash {
-        if kind == HashKind::UpdateBytes {
-            return tree::hash_block(block, bytes, get_length(&self.get_input_range(slice)) as u64);
+        if matches!(kind, HashKind::UpdateBytes | HashKind::ResultBytes) {
+            return tree::hash_block(block, bytes, get_length(&self.get_slice_range(kind, slice)) as u64);
         }
-        let mut checksum = SliceChecksum::default();
-        let runs = (0..).zip(self.geometry.iterate_runs(self.geometry.get_block_lanes(slice, block)));
-        for (run_index, run) in runs.filter(|(_, run)| run.lane_type != LaneType::Byte) {
-            let (lane_type, offset) = match kind {
-                HashKind::ResultValues => (run.output_type, run.output_offset),
-                _ => (run.lane_type, run.input_offset),
-            };
-            let bytes = &bytes[offset as usize..][..(run.lane_count * lane_type.get_byte_width()) as usize];
-            checksum.add(match lane_type == run.lane_type {
-                true => SliceChecksum::from_block(run_index, bytes),
-                false => SliceChecksum::from_block(run_index, &narrow_values(bytes, run.lane_type)),
-            });
+        let runs: Vec<_> = self.geometry.iterate_runs(self.geometry.get_block_lanes(slice, block)).collect();
+        let is_converted = kind == HashKind::ResultValues && runs.iter().any(|run| run.lane_type != run.output_type);
+        let converted = is_converted.then(|| convert_to_update(&runs, bytes));
+        let (mut checksum, bytes) = (SliceChecksum::default(), converted.as_deref().unwrap_or(bytes));
+        // A rounded result divides an update's runs further.
+        let segments = (0..).zip(runs.chunk_by(|left, right| left.lane_type == right.lane_type));
+        for (index, runs) in segments.filter(|(_, runs)| runs[0].lane_type != LaneType::Byte) {
+            let byte_count: u64 = runs.iter().map(|run| run.lane_count * run.lane_type.get_byte_width()).sum();
+            checksum
+                .add(SliceChecksum::from_block(index, &bytes[runs[0].input_offset as usize..][..byte_count as usize]));
         }
         checksum.to_digest().0
     }
 }
 
-/// Rounds the float32 `bytes` to the 16-bit `lane_type`.
-fn narrow_values(bytes: &[u8], lane_type: LaneType) -> Vec<u8> {
-    let (mut values, mut narrowed) = (vec![0.0; bytes.len() / 4], vec![0; bytes.len() / 2]);
-    decode_values(LaneType::F32, bytes, &mut values);
-    encode_values(lane_type, &values, &mut narrowed);
-    narrowed
+/// Returns the averaged values of `runs` of a `result` in the dtypes of an update. Copied lanes are zero.
+fn convert_to_update(runs: &[Run], result: &[u8]) -> Vec<u8> {
+    let byte_count: u64 = runs.iter().map(|run| run.lane_count * run.lane_type.get_byte_width()).sum();
+    let mut update = vec![0; byte_count as usize];
+    for run in runs.iter().filter(|run| run.lane_type != LaneType::Byte) {
+        let mut values = vec![0.0; run.lane_count as usize];
+        decode_values(run.output_type, &result[run.output_offset as usize..], &mut values);
+        encode_values(run.lane_type, &values, &mut update[run.input_offset as usize..]);
+    }
+    update
 }
 
 /// Returns the first index below `count` for which the monotonic `is_before` is false, or else `count`.
@@ -187,7 +201,9 @@ mod tests {
         let (hasher, rng) = (create_hasher(), &mut StdRng::seed_from_u64(1));
         let values: Vec<u8> = (0..LANE_COUNT).flat_map(|_| rng.random::<f32>().to_le_bytes()).collect();
         let result = [&[1; LANE_COUNT][..], &values, &values].concat();
-        let update = [&[2; LANE_COUNT][..], &values, &narrow_values(&values, LaneType::BF16)].concat();
+        let floats = values.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes));
+        let halves: Vec<u8> = floats.flat_map(|value| half::bf16::from_f32(value).to_le_bytes()).collect();
+        let update = [&[2; LANE_COUNT][..], &values, &halves].concat();
         for _ in 0..10 {
             let digest = hash_in_random_order(&hasher, HashKind::UpdateBytes, &update, rng);
             assert_eq!(digest, Digest::hash_parts(&[&update]));

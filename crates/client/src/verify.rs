@@ -17,7 +17,7 @@ use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
 use shardfold_core::layout::LaneType;
 use shardfold_core::protocol::control::RoundSelector;
-use shardfold_core::protocol::view::Download;
+use shardfold_core::protocol::view::{Download, ResultVersion};
 
 use self::base::{BaseRound, iterate_sums};
 use self::groups::{SiteGroup, compute_group_limit, open_updates};
@@ -44,7 +44,7 @@ pub struct Verification {
 }
 
 struct SliceReplay {
-    /// Of the result, and then of the optimizer state.
+    /// Of the result, the optimizer state and any unrounded result.
     output_digests: Vec<Digest>,
     /// One for each site, in ID order.
     input_digests: Vec<InputDigests>,
@@ -61,20 +61,20 @@ impl Client {
         let client = self.select_model(round);
         let model = client.get_model().await?;
         let step = match download.step.clone() {
-            None => None,
-            Some(step) if step.optimizer.is_none() => {
+            Some(step) if step.is_rollback() => {
                 let message =
                     format!("round {round} is a rollback without updates; verify round {}", step.inputs[0].round);
                 return Err(Error::new(ErrorCode::InvalidArgument, message));
             }
-            Some(step) => {
+            Some(step) if step.optimizer.is_some() => {
                 let download = self.fetch_manifest(step.inputs[0].round).await?;
-                let geometry = Geometry::new(&model.vector, download.kind);
+                let geometry = Geometry::new(&model.vector, download.kind).round_result(download.rounding.as_ref());
                 Some((
                     step,
                     BaseRound { client: self.clone(), runtime: tokio::runtime::Handle::current(), download, geometry },
                 ))
             }
+            _ => None,
         };
         download.accepted.sort_by_key(|&(site, _)| site);
         let sites: Vec<_> = download.accepted.iter().map(|&(site, _)| site).collect();
@@ -101,10 +101,11 @@ impl Client {
         let geometry = if has_frozen {
             model.build_full_geometry(download.kind)
         } else {
-            Geometry::new(&model.vector, download.kind)
+            Geometry::new(&model.vector, download.kind).round_result(download.rounding.as_ref())
         };
         let (slice_count, result_bytes) = (geometry.slice_count, geometry.get_output_range(0..geometry.lane_count).end);
         let slices: Vec<_> = geometry.iterate_slices().collect();
+        let is_rounded = download.rounding.is_some();
         let (shared, limit) = (Arc::new((geometry, step)), compute_group_limit(&model));
         let (mut group, mut offer_roots, mut output_digests) = (SiteGroup::default(), Vec::new(), Vec::new());
         let narrowing =
@@ -125,7 +126,7 @@ impl Client {
                     let (geometry, step) = (&shared.0, shared.1.as_ref().filter(|_| group.is_last));
                     let mut replay = |attempt| {
                         let step = step.map(|(step, base)| StepReplay::new(step, base, slice, attempt));
-                        replay_slice(geometry, slice, &group, step, worker)
+                        replay_slice(geometry, is_rounded, slice, &group, step, worker)
                     };
                     // One holder's copy of the base may be damaged.
                     replay(0).or_else(
@@ -148,7 +149,7 @@ impl Client {
 
     pub(crate) async fn fetch_manifest(&self, round: RoundId) -> Result<Download> {
         let reader = rand::random();
-        let download = self.get_download(RoundSelector::Exactly(round), reader).await?;
+        let download = self.get_download(RoundSelector::Exactly(round), ResultVersion::Served, reader).await?;
         self.release_download(round, reader, None).await;
         Ok(download)
     }
@@ -182,6 +183,7 @@ fn compare_with_manifest(
 /// Only the last group has an output.
 fn replay_slice(
     geometry: &Geometry,
+    is_rounded: bool,
     slice: SliceIndex,
     group: &SiteGroup,
     mut step: Option<StepReplay>,
@@ -190,6 +192,7 @@ fn replay_slice(
     let (inputs, total_weight) = (&group.inputs, group.total_weight as f32);
     let mut input_digests = vec![InputDigests::default(); inputs.len()];
     let (mut hasher, mut unhashed) = (blake3::Hasher::new(), Vec::new());
+    let mut unrounded_hasher = is_rounded.then(blake3::Hasher::new);
     let (mut totals, mut values) = (Vec::new(), Vec::new());
     for block in 0..geometry.get_block_count(slice) {
         worker.check_cancellation()?;
@@ -238,12 +241,21 @@ fn replay_slice(
             let means = &totals[run.lane_offset as usize..][..run.lane_count as usize];
             encode_values(run.output_type, means, &mut output[run.output_offset as usize..]);
         }
+        if let Some(hasher) = &mut unrounded_hasher {
+            // It has the dtypes of an update, and the buffer has the copied runs.
+            for run in &averaged_runs {
+                let means = &totals[run.lane_offset as usize..][..run.lane_count as usize];
+                encode_values(run.lane_type, means, &mut worker.buffer[run.input_offset as usize..]);
+            }
+            hasher.update(&worker.buffer);
+        }
         let aligned_bytes = unhashed.len() / HASH_ALIGNMENT_BYTES * HASH_ALIGNMENT_BYTES;
         hasher.update(unhashed.drain(..aligned_bytes).as_slice());
     }
     hasher.update(&unhashed);
     let mut output_digests = vec![hasher.finalize().into()];
     output_digests.extend(step.into_iter().flat_map(StepReplay::finish_state));
+    output_digests.extend(unrounded_hasher.map(|hasher| Digest::from(hasher.finalize())));
     Ok(SliceReplay { output_digests, input_digests })
 }
 

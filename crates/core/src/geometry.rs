@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::digest::Digest;
 use crate::ids::SliceIndex;
-use crate::layout::{LaneType, Layout, Segment};
+use crate::layout::{LaneType, Layout, ResultRounding, Segment};
 use crate::sum_name::{SumKey, SumKind};
 
 pub(crate) const MIN_BLOCK_BYTES: u64 = 16 << 10;
@@ -105,16 +105,14 @@ pub struct Geometry {
 
 impl Geometry {
     pub fn new(spec: &VectorSpec, kind: RoundKind) -> Self {
-        let (mut lane_offset, mut input_offset, mut output_offset) = (0, 0, 0);
+        let mut lane_offset = 0;
         let mut runs = Vec::with_capacity(spec.segments.len());
         for &Segment { lane_type, lane_count } in &spec.segments {
             let is_widened = spec.is_result_widened(kind) && lane_type != LaneType::Byte;
             let output_type = if is_widened { LaneType::F32 } else { lane_type };
             let lane_type = if kind.is_publish() { output_type } else { lane_type };
-            runs.push(Run { lane_type, output_type, lane_count, lane_offset, input_offset, output_offset });
+            runs.push(Run { lane_type, output_type, lane_count, lane_offset, input_offset: 0, output_offset: 0 });
             lane_offset += lane_count;
-            input_offset += lane_count * lane_type.get_byte_width();
-            output_offset += lane_count * output_type.get_byte_width();
         }
         let (slice_count, block_lane_count) = (spec.slice_count, spec.block_lane_count);
         Self {
@@ -122,9 +120,27 @@ impl Geometry {
             lane_count: lane_offset,
             slice_count,
             block_lane_count,
-            runs,
+            runs: assign_byte_offsets(runs),
             vector_end: (slice_count, lane_offset),
         }
+    }
+
+    /// Gives the result's F32 lanes the output type BF16, as far as `rounding` covers them.
+    pub fn round_result(self, rounding: Option<&ResultRounding>) -> Self {
+        let Some(ResultRounding { statistic_lanes }) = rounding else { return self };
+        let mut runs = Vec::with_capacity(self.runs.len());
+        for run in &self.runs {
+            let (mut lane, end) = (run.lane_offset, run.lane_offset + run.lane_count);
+            while lane < end {
+                let (is_rounded, span_lane_count) = find_span(statistic_lanes, lane);
+                let is_rounded = is_rounded && run.lane_type == LaneType::F32;
+                let output_type = if is_rounded { LaneType::BF16 } else { run.output_type };
+                let lane_count = span_lane_count.min(end - lane);
+                runs.push(Run { output_type, lane_count, lane_offset: lane, ..*run });
+                lane += lane_count;
+            }
+        }
+        Self { runs: assign_byte_offsets(runs), ..self }
     }
 
     pub(crate) fn append_frozen_slices(&mut self, byte_count: u64, slice_count: u32) {
@@ -196,10 +212,11 @@ impl Geometry {
     }
 
     pub fn count_lane_bytes(&self, kind: SumKind, lanes: Range<u64>) -> u64 {
-        if kind == SumKind::Final {
-            get_length(&self.get_output_range(lanes)) as u64
-        } else {
-            get_length(&lanes) as u64 * 4
+        match kind {
+            SumKind::Final => get_length(&self.get_output_range(lanes)) as u64,
+            // A result that is rounded is never widened.
+            SumKind::Unrounded => get_length(&self.get_input_range(lanes)) as u64,
+            _ => get_length(&lanes) as u64 * 4,
         }
     }
 
@@ -228,6 +245,25 @@ impl Geometry {
             run.input_offset + index * run.lane_type.get_byte_width(),
             run.output_offset + index * run.output_type.get_byte_width(),
         )
+    }
+}
+
+fn assign_byte_offsets(mut runs: Vec<Run>) -> Vec<Run> {
+    let (mut input_offset, mut output_offset) = (0, 0);
+    for run in &mut runs {
+        (run.input_offset, run.output_offset) = (input_offset, output_offset);
+        input_offset += run.lane_count * run.lane_type.get_byte_width();
+        output_offset += run.lane_count * run.output_type.get_byte_width();
+    }
+    runs
+}
+
+/// Returns whether `lane` is outside the ascending `ranges`, and how many lanes from it on are so too.
+pub(crate) fn find_span(ranges: &[Range<u64>], lane: u64) -> (bool, u64) {
+    match ranges.get(ranges.partition_point(|range| range.end <= lane)) {
+        Some(range) if range.start <= lane => (false, range.end - lane),
+        Some(range) => (true, range.start - lane),
+        None => (true, u64::MAX),
     }
 }
 

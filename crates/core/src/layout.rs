@@ -2,6 +2,8 @@
 //!
 //! A lane is one float32 accumulator. An averaged tensor has one lane per element, and a copied tensor one per byte.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use shardfold_codec::Format;
 
@@ -62,11 +64,22 @@ impl TensorSpec {
         self.byte_count / self.lane_type.get_byte_width()
     }
 
-    /// Returns whether a round's `UpdateDtype` applies: the tensor is averaged, float32, and no running statistic.
+    /// Returns whether a round's `UpdateDtype` and `ResultDtype` apply: the tensor is averaged, float32, and no running statistic.
     pub fn is_narrowable(&self) -> bool {
-        let is_statistic = DEFAULT_UNSTEPPED_GLOBS.iter().any(|glob| self.name.ends_with(glob.trim_start_matches('*')));
-        self.lane_type == LaneType::F32 && self.byte_count > 0 && !is_statistic
+        self.has_narrowable_type() && self.byte_count > 0
     }
+
+    fn has_narrowable_type(&self) -> bool {
+        let is_statistic = DEFAULT_UNSTEPPED_GLOBS.iter().any(|glob| self.name.ends_with(glob.trim_start_matches('*')));
+        self.lane_type == LaneType::F32 && !is_statistic
+    }
+}
+
+/// Which lanes of a result are rounded to BF16: those of type F32, except for `statistic_lanes`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultRounding {
+    /// In ascending order.
+    pub statistic_lanes: Vec<Range<u64>>,
 }
 
 /// The tensors sorted by name. An update's bytes are the tensors' bytes concatenated in this order. In the layout
@@ -105,6 +118,30 @@ impl Layout {
             (tensor.dtype, tensor.lane_type) = ("F32".into(), LaneType::F32);
         }
         widened
+    }
+
+    /// Returns the layout of a result under `--result-dtype bf16`.
+    pub fn round_tensors(&self) -> Self {
+        let mut rounded = self.clone();
+        for tensor in rounded.tensors.iter_mut().filter(|tensor| tensor.has_narrowable_type()) {
+            (tensor.dtype, tensor.lane_type, tensor.byte_count) =
+                ("BF16".into(), LaneType::BF16, tensor.byte_count / 2);
+        }
+        rounded
+    }
+
+    /// Describes `round_tensors` to those who have only the segments.
+    pub fn build_result_rounding(&self) -> ResultRounding {
+        let (mut statistic_lanes, mut lanes) = (Vec::<Range<u64>>::new(), 0..0);
+        for tensor in self.tensors.iter().filter(|tensor| tensor.byte_count > 0) {
+            lanes = lanes.end..lanes.end + tensor.get_lane_count();
+            match statistic_lanes.last_mut() {
+                _ if tensor.lane_type != LaneType::F32 || tensor.is_narrowable() => {}
+                Some(last) if last.end == lanes.start => last.end = lanes.end,
+                _ => statistic_lanes.push(lanes.clone()),
+            }
+        }
+        ResultRounding { statistic_lanes }
     }
 
     /// Merges adjacent tensors of one lane type.

@@ -17,6 +17,16 @@ pub enum SumKind {
     SecondMoment,
     /// The result before it is rounded to 16 bits.
     MasterWeights,
+    /// In a round whose `Final` is rounded to a `ResultDtype`: the bytes that it would otherwise have. The content digest
+    /// is their BLAKE3 hash. Needs feature version 7.
+    Unrounded,
+}
+
+impl SumKind {
+    /// Returns whether sites may read it.
+    pub fn is_result(self) -> bool {
+        matches!(self, Self::Final | Self::Unrounded)
+    }
 }
 
 /// Names one pass's output across all slices.

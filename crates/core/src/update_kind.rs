@@ -1,4 +1,4 @@
-//! What an update holds, and what its values are rounded to.
+//! What an update holds, and what updates and results are rounded to.
 
 use std::fmt;
 
@@ -18,5 +18,29 @@ pub enum UpdateKind {
 impl fmt::Display for UpdateKind {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(if *self == Self::Weights { "weights" } else { "deltas" })
+    }
+}
+
+/// What a round's result is rounded to for its readers. `TensorSpec::is_narrowable` selects the tensors.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ResultDtype {
+    /// Not rounded.
+    #[default]
+    F32,
+    BF16,
+}
+
+impl ResultDtype {
+    pub const NAMES: [&str; 2] = ["f32", "bf16"];
+
+    pub fn is_f32(&self) -> bool {
+        *self == Self::F32
+    }
+}
+
+impl fmt::Display for ResultDtype {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(Self::NAMES[*self as usize])
     }
 }

@@ -16,7 +16,7 @@ use shardfold_core::sum_name::{SumKey, SumKind};
 use crate::Simulation;
 use crate::config::{get_site_id, get_site_index, parse_aggregator_index};
 use crate::events::{MILLISECOND, Process, SECOND};
-use crate::oracle::{RoundValues, Update, apply_optimizer, compute_mean, encode_lanes};
+use crate::oracle::{RoundValues, Update, apply_optimizer, compute_mean, hash_result, round_result};
 use crate::quorum::ExpectedCutoff;
 
 /// No `site_timeout` of a seed is shorter.
@@ -105,22 +105,16 @@ impl History {
         let id = round.shape.round;
         let updates: Vec<&Update> = accepted.iter().map(|site| self.rounds[&id].updates[site].as_ref()).collect();
         let compute_whole_mean = || compute_mean(geometry, 0..geometry.lane_count, &updates);
-        let values =
-            match round.step.as_ref().zip(round.base).map(|(step, base)| (&step.optimizer, &self.rounds[&base].values))
-            {
-                None => RoundValues::from([(SumKind::Final, compute_whole_mean())]),
-                Some((None, base)) => base.clone(),
-                Some((Some(optimizer), base)) => apply_optimizer(geometry, optimizer, base, &compute_whole_mean()),
-            };
-        let compute_digest = |slice| {
-            let lanes = geometry.get_slice_lanes(slice);
-            Digest::hash_parts(&[&encode_lanes(
-                geometry,
-                lanes.clone(),
-                &values[&SumKind::Final][lanes.start as usize..],
-            )])
+        let get_base = || &self.rounds[&round.base.expect("the step has a base")].values;
+        let mut values = match round.get_optimizer() {
+            Some(optimizer) => apply_optimizer(geometry, optimizer, get_base(), &compute_whole_mean()),
+            None if round.is_rollback() => get_base().clone(),
+            None => RoundValues::from([(SumKind::Final, compute_whole_mean())]),
         };
-        let digests: Vec<_> = geometry.iterate_slices().map(compute_digest).collect();
+        if round.get_result_rounding().is_some() && !round.is_rollback() {
+            round_result(geometry, &mut values);
+        }
+        let digests = hash_result(geometry, &values, SumKind::Final);
         let slice_count = round.new_model.as_ref().map_or(digests.len(), |model| model.vector.slice_count as usize);
         if round.new_model.is_some() {
             self.frozen_digests = digests[slice_count..].to_vec();
@@ -307,6 +301,10 @@ impl Simulation {
             let digests: Vec<Digest> = manifest.slices.iter().map(|slice| slice.digest).collect();
             let expected = self.history.record_commit(round, &geometry, &accepted);
             assert_eq!(digests, expected, "P2: round {id} differs from the sequential reference");
+            let unrounded = manifest.state.iter().filter(|sum| sum.name.kind == SumKind::Unrounded);
+            let digests: Vec<Digest> = unrounded.flat_map(|sum| &sum.slices).map(|slice| slice.digest).collect();
+            let expected = hash_result(&geometry, &self.history.rounds[&id].values, SumKind::Unrounded);
+            assert_eq!(digests, expected, "P2: the unrounded result of round {id} differs from the reference");
             if let Some(model) = &round.new_model {
                 self.vector = model.vector.clone();
                 self.statistics.model_change_count += 1;

@@ -72,7 +72,8 @@ impl Simulation {
 
     fn read_latest_round(&mut self) {
         let latest_round = self.get_state().get_latest_kept_round();
-        let request = Request::GetDownload { selector: RoundSelector::Latest, reader: 0 };
+        let request =
+            Request::GetDownload { selector: RoundSelector::Latest, reader: 0, version: Some(Default::default()) };
         self.call_leader(Process::Operator, Identity::FIRST_OPERATOR, request, move |simulation, response| {
             match response {
                 Some(Response::Download(download)) => {

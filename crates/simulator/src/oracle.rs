@@ -8,7 +8,7 @@ use half::{bf16, f16};
 use rand::Rng;
 use shardfold_core::chain::Offer;
 use shardfold_core::constant::Constant;
-use shardfold_core::digest::{DigestTree, InputDigests};
+use shardfold_core::digest::{Digest, DigestTree, InputDigests};
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::LaneType;
@@ -132,7 +132,7 @@ impl Update {
     }
 }
 
-/// The lanes of a committed round's result and optimizer state. The result's are not rounded yet.
+/// The lanes of a committed round's result and optimizer state. The results' are not yet rounded to their tensors' dtypes.
 pub(crate) type RoundValues = BTreeMap<SumKind, Vec<f32>>;
 
 /// Returns one slice of the result over `updates`, which are in ID order.
@@ -141,11 +141,41 @@ pub fn compute_result(geometry: &Geometry, slice: SliceIndex, updates: &[&Update
     encode_lanes(geometry, lanes.clone(), &compute_mean(geometry, lanes, updates))
 }
 
-pub(crate) fn encode_lanes(geometry: &Geometry, lanes: Range<u64>, values: &[f32]) -> Vec<u8> {
+fn encode_lanes(geometry: &Geometry, lanes: Range<u64>, values: &[f32]) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(4 * get_length(&lanes));
     let lane_types = iterate_lane_types(geometry, lanes).enumerate();
     lane_types.for_each(|(index, lane_type)| append_lane(&mut bytes, lane_type, values[index]));
     bytes
+}
+
+/// Moves the result in `values` to `Unrounded`, and leaves its F32 lanes rounded to BF16. The models have no running statistics.
+pub(crate) fn round_result(geometry: &Geometry, values: &mut RoundValues) {
+    let unrounded = values[&SumKind::Final].clone();
+    let lanes = iterate_lane_types(geometry, 0..geometry.lane_count).zip(&unrounded);
+    values.insert(
+        SumKind::Final,
+        lanes.map(|(lane_type, &value)| round_value(get_served_type(lane_type), value)).collect(),
+    );
+    values.insert(SumKind::Unrounded, unrounded);
+}
+
+fn get_served_type(lane_type: LaneType) -> LaneType {
+    if lane_type == LaneType::F32 { LaneType::BF16 } else { lane_type }
+}
+
+/// Returns the digest of each slice of the result of `kind`, or nothing if `values` has none.
+pub(crate) fn hash_result(geometry: &Geometry, values: &RoundValues, kind: SumKind) -> Vec<Digest> {
+    let is_rounded = kind == SumKind::Final && values.contains_key(&SumKind::Unrounded);
+    let hash_slice = |slice| {
+        let (lanes, mut bytes) = (geometry.get_slice_lanes(slice), Vec::new());
+        for (lane_type, &value) in
+            iterate_lane_types(geometry, lanes.clone()).zip(&values.get(&kind)?[lanes.start as usize..])
+        {
+            append_lane(&mut bytes, if is_rounded { get_served_type(lane_type) } else { lane_type }, value);
+        }
+        Some(Digest::hash_parts(&[&bytes]))
+    };
+    geometry.iterate_slices().filter_map(hash_slice).collect()
 }
 
 pub(crate) fn compute_mean(geometry: &Geometry, lanes: Range<u64>, updates: &[&Update]) -> Vec<f32> {
@@ -192,7 +222,9 @@ pub(crate) fn apply_optimizer(
                 first_moment / (second_moment.sqrt() + epsilon.0)
             }
         };
-        let weight = base.get(&SumKind::MasterWeights).map_or(served_base, |values| values[lane]);
+        let unrounded =
+            base.get(&SumKind::Unrounded).map_or(served_base, |values| round_value(lane_type, values[lane]));
+        let weight = base.get(&SumKind::MasterWeights).map_or(unrounded, |values| values[lane]);
         let result = if lane_type == LaneType::Byte { mean[lane] } else { weight - optimizer.learning_rate.0 * step };
         [SumKind::Final, SumKind::MasterWeights]
             .into_iter()

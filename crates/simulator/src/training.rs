@@ -3,13 +3,14 @@
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use shardfold_core::cluster::ClusterState;
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::ids::RoundId;
-use shardfold_core::layout::LaneType;
+use shardfold_core::layout::{LaneType, TensorSpec};
 use shardfold_core::model::{FrozenTensors, Model};
 use shardfold_core::protocol::control::{Request, RoundOptions};
 use shardfold_core::protocol::optimizer_options::OptimizerOptions;
 use shardfold_core::step::OptimizerKind;
-use shardfold_core::update_kind::UpdateKind;
+use shardfold_core::update_kind::{ResultDtype, UpdateKind};
 
 use crate::config::get_site_id;
 use crate::{Config, Simulation};
@@ -65,9 +66,19 @@ impl Simulation {
             let mut request = draw_opening(&self.config, &self.control.state, &mut self.random);
             if let Request::OpenRound { options, .. } = &mut request {
                 *options = self.add_staleness(options.clone());
+                options.result_dtype = self.choose_result_dtype();
             }
             self.call_as_operator(request);
         }
+    }
+
+    /// Rounds two of every three results, so that steps follow each combination of dtypes.
+    fn choose_result_dtype(&self) -> ResultDtype {
+        let state = self.get_state();
+        let is_rounded = state.has_feature_version(FeatureVersion::V7)
+            && state.get_model().layout.tensors.iter().any(TensorSpec::is_narrowable)
+            && state.get_latest_kept_round().is_some_and(|latest| !latest.0.is_multiple_of(3));
+        if is_rounded { ResultDtype::BF16 } else { ResultDtype::F32 }
     }
 
     pub(crate) fn is_site_revoked(&self, index: usize) -> bool {

@@ -16,6 +16,7 @@ from shardfold.views import (
     Explanation,
     NodeStatus,
     Receipt,
+    ResultDtype,
     RoundRecord,
     RoundView,
     SiteInfo,
@@ -84,6 +85,7 @@ class Operator(Client):
         optimizer: Optimizer | Literal["none"] | None = None,
         updates: UpdateKind | None = None,
         update_dtype: UpdateDtype = "f32",
+        result_dtype: ResultDtype = "f32",
         max_staleness: int = 0,
     ) -> RoundView:
         """Opens the next round for `sites`, or for all. `cutoff` and `deadline` count from the opening.
@@ -93,7 +95,7 @@ class Operator(Client):
 
         After a round with an optimizer, name one or "none". After a round of deltas, state `updates`. A round
         of deltas also accepts updates that were trained from up to `max_staleness` commits before `base`.
-        Its sites round their float32 deltas to `update_dtype`.
+        Its sites round their float32 deltas to `update_dtype`, and download the result in `result_dtype`.
         """
         options = _build_round_options(
             sites,
@@ -103,7 +105,7 @@ class Operator(Client):
             min_sites,
             quorum,
             grace,
-            _build_step_options(optimizer, updates, update_dtype, max_staleness),
+            _build_step_options(optimizer, updates, update_dtype, result_dtype, max_staleness),
         )
         return cast(RoundView, self._call("open_round", options=options, base=base))
 
@@ -159,6 +161,7 @@ class Operator(Client):
         optimizer: Optimizer | Literal["none"] | None = None,
         updates: UpdateKind | None = None,
         update_dtype: UpdateDtype = "f32",
+        result_dtype: ResultDtype = "f32",
         max_staleness: int = 0,
     ) -> None:
         """Opens a round at most once in `every`. `base="latest"` bases each on the latest committed round.
@@ -175,7 +178,7 @@ class Operator(Client):
             min_sites,
             quorum,
             grace,
-            _build_step_options(optimizer, updates, update_dtype, max_staleness),
+            _build_step_options(optimizer, updates, update_dtype, result_dtype, max_staleness),
         )
         self._call("set_schedule", every=format_duration(every), options=options, is_base_latest=bool(base))
 
@@ -234,6 +237,7 @@ def _build_step_options(
     optimizer: Optimizer | str | None,
     updates: UpdateKind | None,
     update_dtype: UpdateDtype,
+    result_dtype: ResultDtype,
     max_staleness: int,
 ) -> dict[str, object]:
     options: dict[str, object] = {"optimizer": optimizer}
@@ -241,7 +245,8 @@ def _build_step_options(
         if updates and optimizer.updates not in (None, updates):
             raise build_argument_error(f"updates={updates!r}, but the optimizer has {optimizer.updates!r}")
         options, updates = {"optimizer": optimizer.name, **vars(optimizer)}, updates or optimizer.updates
-    return {**options, "updates": updates, "update_dtype": update_dtype, "max_staleness": max_staleness}
+    dtypes = {"update_dtype": update_dtype, "result_dtype": result_dtype}
+    return {**options, **dtypes, "updates": updates, "max_staleness": max_staleness}
 
 
 def _build_round_options(

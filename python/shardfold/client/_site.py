@@ -65,6 +65,7 @@ if TYPE_CHECKING:
     from torch.distributed import ProcessGroup
 
 TensorType = TypeVar("TensorType", bound=Tensor)
+FetchDtype = Literal["f32"] | None
 
 
 class Client:
@@ -269,27 +270,40 @@ class Client:
         )
 
     def _find_result(
-        self, round: int | None, after: int | None, timeout: float | None, output: str | None = None
+        self,
+        round: int | None,
+        after: int | None,
+        timeout: float | None,
+        dtype: FetchDtype = None,
+        output: str | None = None,
     ) -> _native.RoundResult:
+        if dtype not in ("f32", None):
+            raise build_argument_error(f"dtype={dtype!r}; expected 'f32' or None")
         if round is not None and after is not None:
             raise build_argument_error(f"round={round} and after={after} exclude each other")
         selector = (
             {"Exactly": round} if round is not None else "Latest" if after is None else {"After": after}
         )
         check_timeout = self._add_cancellation(build_timeout_check(timeout, "committed round"))
-        return self._get_native().find_result(encode_arguments(selector), output, check_timeout)
+        version = "Unrounded" if dtype else "Served"
+        return self._get_native().find_result(encode_arguments([selector, version]), output, check_timeout)
 
     def _find_common_result(
-        self, collective: Collective | None, round: int | None, after: int | None, timeout: float | None
+        self,
+        collective: Collective | None,
+        round: int | None,
+        after: int | None,
+        timeout: float | None,
+        dtype: FetchDtype = None,
     ) -> _native.RoundResult:
         """A round can commit between two ranks' lookups, so all ranks take the latest that any found."""
         if collective is None:
-            return self._find_result(round, after, timeout)
+            return self._find_result(round, after, timeout, dtype)
         exchange = collective.exchange
         results: dict[int | None, _native.RoundResult] = {}
 
         def find_round(round: int | None, after: int | None) -> int:
-            result = results.get(round) or self._find_result(round, after, timeout)
+            result = results.get(round) or self._find_result(round, after, timeout, dtype)
             results[result.round] = result
             return result.round
 
@@ -326,6 +340,7 @@ class Client:
         *,
         after: int | None = None,
         timeout: float | None = None,
+        dtype: FetchDtype = None,
         max_rate: Rate | None = None,
         skip_frozen: bool = False,
         reference: Update | None = None,
@@ -337,6 +352,8 @@ class Client:
         for a committed round above that number, for at most `timeout` seconds. `skip_frozen` leaves out the
         tensors that were frozen by `publish`. `reference` is a copy of the previous round, and makes the
         download smaller; the default is what the call overwrites.
+
+        A round with `result_dtype="bf16"` is written as BF16. `dtype="f32"` selects its unrounded result.
         """
         # `Path` would drop the trailing slash that selects a checkpoint directory.
         output = os.fspath(output)
@@ -345,7 +362,7 @@ class Client:
         if after is not None:
             check_timeout = build_timeout_check(timeout, "committed round")
             self._get_native().check_output(output, skip_frozen, check_timeout)
-        result = self._find_result(round, after, timeout, output)
+        result = self._find_result(round, after, timeout, dtype, output)
         return self._download(
             result.skip_frozen_tensors() if skip_frozen else result, output, max_rate, progress, reference
         )
@@ -357,6 +374,7 @@ class Client:
         *,
         after: int | None = None,
         timeout: float | None = None,
+        dtype: FetchDtype = None,
         max_rate: Rate | None = None,
         progress: ProgressOption = None,
         group: "ProcessGroup | None" = None,
@@ -370,6 +388,7 @@ class Client:
         What it overwrites in host memory is saved in `TMPDIR`, and written back if the call fails or is
         interrupted. With `restore_on_error=False` nothing is saved, and `target` can then hold a mix of old
         and unverified values; the exception has a note that says so. Nothing is written after the call ends.
+        Float32 tensors take the values of a BF16 result exactly.
 
         `tied` maps the name of each separate copy of a tied tensor to the name that the model stores, unless
         the model's metadata does. With DTensors or a `group`, the call is collective, as in `submit`.
@@ -382,7 +401,13 @@ class Client:
         try:
             with self._start_collective(target, group) as collective:
                 if collective:
-                    arguments = {"round": round, "after": after, "skip_frozen": skip_frozen, "tied": tied}
+                    arguments = {
+                        "round": round,
+                        "after": after,
+                        "skip_frozen": skip_frozen,
+                        "tied": tied,
+                        "dtype": dtype,
+                    }
                     collective.check_equal_arguments("download", lambda: encode_arguments(arguments))
                     # An exchange after the download can fail a complete call, so it needs a likely copy.
                     if any(
@@ -395,7 +420,7 @@ class Client:
                         names = list(
                             chain(*collective.exchange.gather_results("the name exchange", names.copy))
                         )
-                result = self._find_common_result(collective, round, after, timeout)
+                result = self._find_common_result(collective, round, after, timeout, dtype)
                 result = result.skip_frozen_tensors() if skip_frozen else result
                 if tied:
                     check_ties(tied, names, self.describe_model(result.round))
@@ -474,11 +499,14 @@ class Client:
         *,
         after: int | None = None,
         timeout: float | None = None,
+        dtype: FetchDtype = None,
         max_rate: Rate | None = None,
         progress: ProgressOption = None,
     ) -> tuple[int, dict[str, "NDArray[Any]"]]:
         """Like `fetch`, but returns the round's number and new NumPy arrays. BF16 needs `ml_dtypes`."""
-        return self._fetch_new(allocate_array, self._find_result(round, after, timeout), max_rate, progress)
+        return self._fetch_new(
+            allocate_array, self._find_result(round, after, timeout, dtype), max_rate, progress
+        )
 
     def fetch_state_dict(
         self,
@@ -486,11 +514,12 @@ class Client:
         *,
         after: int | None = None,
         timeout: float | None = None,
+        dtype: FetchDtype = None,
         max_rate: Rate | None = None,
         progress: ProgressOption = None,
     ) -> tuple[int, dict[str, "torch.Tensor"]]:
         """Like `fetch`, but returns the round's number and new PyTorch tensors under the model's names."""
-        result = self._find_result(round, after, timeout)
+        result = self._find_result(round, after, timeout, dtype)
         return self._fetch_new(allocate_torch_tensor, result, max_rate, progress)
 
     def list_tensors(self) -> list[TensorSpec]:

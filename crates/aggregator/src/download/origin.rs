@@ -13,7 +13,7 @@ use shardfold_core::download::object::PartPath;
 use shardfold_core::download::order::Priority;
 use shardfold_core::download::tree::count_blocks;
 use shardfold_core::ids::RoundId;
-use shardfold_core::sum_name::{SumKey, SumName};
+use shardfold_core::sum_name::{SumKey, SumKind, SumName};
 use shardfold_transport::read_round_trip;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -36,7 +36,8 @@ const UNAVAILABLE: &str = "503 Service Unavailable";
 
 /// All that serving caches needs from the rest of the aggregator. A cache has no identity, so these check no access.
 pub trait ResultSource {
-    fn find_listed_result(&self, round: RoundId) -> Option<SumName>;
+    /// Returns the round's sum of `preferred_kind` or, without one, its result.
+    fn find_listed_result(&self, round: RoundId, preferred_kind: SumKind) -> Option<SumName>;
 
     fn find_durable_sum(&self, key: SumKey) -> Option<StoredSum>;
 
@@ -147,11 +148,16 @@ async fn wait_for_object(
 
 fn find_object(downloads: &Downloads, source: &impl ResultSource, path: PartPath) -> Result<Arc<Object>, &'static str> {
     let objects = &downloads.objects;
-    let find_result = |round| source.find_listed_result(round).ok_or(NOT_FOUND);
-    let sum_key = SumKey { name: find_result(path.object.round)?, slice: path.object.slice };
-    let reference = path.object.reference.map(find_result).transpose()?;
-    let key = objects.derive_key(sum_key, path.object.format, reference);
-    let stored = path.is_authentic(key).then(|| source.find_durable_sum(sum_key)).flatten().ok_or(NOT_FOUND)?;
+    // Only its code tells whether a path names the served or the unrounded results.
+    let authenticate = |preferred_kind| {
+        let find_result = |round| source.find_listed_result(round, preferred_kind).ok_or(NOT_FOUND);
+        let sum_key = SumKey { name: find_result(path.object.round)?, slice: path.object.slice };
+        let reference = path.object.reference.map(find_result).transpose()?;
+        let key = objects.derive_key(sum_key, path.object.format, reference);
+        path.is_authentic(key).then_some((sum_key, reference, key)).ok_or(NOT_FOUND)
+    };
+    let (sum_key, reference, key) = authenticate(SumKind::Final).or_else(|_| authenticate(SumKind::Unrounded))?;
+    let stored = source.find_durable_sum(sum_key).ok_or(NOT_FOUND)?;
     if path.locate_blocks(count_blocks(stored.sum.byte_count)).is_empty() {
         return Err(NOT_FOUND);
     }

@@ -32,7 +32,7 @@ impl FileLabel {
         let (prefix, _) = path.file_name()?.to_str()?.rsplit_once('-')?;
         let mut fields = prefix.split('-');
         let (round, slice) = (fields.nth(1)?.parse().ok()?, fields.nth(1)?.parse().ok()?);
-        let kinds = [Partial, Final, Velocity, FirstMoment, SecondMoment, MasterWeights];
+        let kinds = [Partial, Final, Velocity, FirstMoment, SecondMoment, MasterWeights, Unrounded];
         kinds.into_iter().map(|kind| Self { round, slice, kind }).find(|label| label.format_prefix() == prefix)
     }
 }

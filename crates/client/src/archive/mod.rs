@@ -24,7 +24,7 @@ use shardfold_core::protocol::archive::{ArchiveChange, ArchiveDestination, Archi
 use shardfold_core::protocol::assignment::{CopyOrder, HeldSum};
 use shardfold_core::protocol::control::{READER_PIN_MS, Request, Response, RoundSelector};
 use shardfold_core::protocol::data::DataRequest;
-use shardfold_core::protocol::view::{Download, Endpoint, SliceLocation};
+use shardfold_core::protocol::view::{Download, Endpoint, ResultVersion, SliceLocation};
 use shardfold_core::settings::NodeSpec;
 use shardfold_core::sum_name::SumKey;
 use shardfold_transport::object_store::{StatusCode, has_status};
@@ -124,6 +124,11 @@ impl Client {
         let request = Request::WaitUnarchivedRound(destination.clone());
         let response = self.poll_until(request, |response| *response != Response::Pending).await?;
         expect_response!(response, Response::Round(view) => view.round)
+    }
+
+    /// Like `find_result`. An archive has the unrounded result, so that it loses nothing and can be published again.
+    pub async fn find_archived_result(&self, selector: RoundSelector) -> Result<RoundResult> {
+        self.request_result(selector, ResultVersion::Unrounded).await
     }
 
     /// Returns whether `result` is hidden from sites, and then releases it. Sites may be able to read an archive.
@@ -256,7 +261,7 @@ impl Upload<'_> {
     async fn refresh_locations(&self, result: &RoundResult) -> Error {
         loop {
             sleep(REFRESH_INTERVAL).await;
-            match self.client.get_download(RoundSelector::Exactly(result.round), result.reader).await {
+            match self.client.refresh_download(&result.download, result.reader).await {
                 Ok(download) => *self.download.lock() = download,
                 Err(error) if error.code.is_retryable() => {}
                 Err(error) => return error,

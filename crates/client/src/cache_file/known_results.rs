@@ -7,6 +7,7 @@ use shardfold_core::digest::Digest;
 use shardfold_core::error::Result;
 use shardfold_core::geometry::RoundKind;
 use shardfold_core::ids::{RoundId, SliceIndex};
+use shardfold_core::layout::ResultRounding;
 use shardfold_core::protocol::view::Download;
 
 use super::CacheFile;
@@ -21,6 +22,8 @@ pub(crate) type ValueDigests = BTreeMap<SliceIndex, Digest>;
 pub(crate) struct KnownResult {
     pub round: RoundId,
     pub kind: RoundKind,
+    #[serde(default)]
+    pub rounding: Option<ResultRounding>,
     pub layout_id: Digest,
     /// Those of the manifest.
     pub slice_digests: Vec<Digest>,
@@ -39,7 +42,14 @@ impl KnownResult {
     pub fn new(download: &Download) -> Self {
         let slice_digests = download.slices.iter().map(|slice| slice.digest).collect();
         let (round, kind, layout_id) = (download.name.round, download.kind, download.layout_id);
-        Self { round, kind, layout_id, slice_digests, value_digests: ValueDigests::new() }
+        Self {
+            round,
+            kind,
+            rounding: download.rounding.clone(),
+            layout_id,
+            slice_digests,
+            value_digests: ValueDigests::new(),
+        }
     }
 
     /// A rollback commits the same bytes under another number.

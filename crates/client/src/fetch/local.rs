@@ -10,25 +10,29 @@ use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::Layout;
 use shardfold_core::protocol::view::Download;
 
+use super::RoundResult;
 use crate::files::{FLAT_TENSOR_NAME, TensorSet, is_flat_file, needs_replacement};
 use crate::parallel::map_parallel;
 use crate::source::{RangeSink, RangeSource, Update};
 
 const READ_BYTES: usize = 1 << 20;
 
-/// Opens local tensors as a result of `layout`. It blocks.
-pub(super) fn open_reference(reference: Update, layout: &Layout) -> Result<Arc<dyn RangeSource>> {
+/// Opens local tensors in the layout of `result`. It blocks.
+pub(super) fn open_reference(reference: Update, result: &RoundResult) -> Result<Arc<dyn RangeSource>> {
     let tensors = match reference {
         Update::Source(source) => return Ok(source),
         Update::Path(path) => TensorSet::open(&path)?,
         Update::Tensors(tensors) => TensorSet::from_memory(tensors)?,
     };
-    match &tensors.describe_tensors().tensors[..] {
+    let given = tensors.describe_tensors().tensors;
+    let (layout, widening) = result.select_local_layout(given.iter().map(|tensor| (&*tensor.name, &*tensor.dtype)));
+    let source = match &given[..] {
         [vector] if vector.name == FLAT_TENSOR_NAME && vector.byte_count == layout.count_bytes() => {
-            Ok(tensors.bind_flat_vector(layout))
+            tensors.bind_flat_vector(&layout)
         }
-        _ => tensors.bind(layout),
-    }
+        _ => tensors.bind(&layout)?,
+    };
+    Ok(widening.map_or(source.clone(), |widening| widening.wrap_source(source)))
 }
 
 /// Returns whether `path` differs at most in its tensors' bytes from what a fetch would leave there. It blocks.

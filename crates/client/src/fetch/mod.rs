@@ -15,7 +15,7 @@ mod stream;
 mod transfer;
 mod value_digests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,24 +24,25 @@ use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::{RoundId, SliceIndex};
-use shardfold_core::layout::Layout;
+use shardfold_core::layout::{LaneType, Layout};
 use shardfold_core::model::Model;
 use shardfold_core::protocol::control::{ReaderId, Request, Response, RoundSelector};
 use shardfold_core::protocol::download::DownloadReport;
-use shardfold_core::protocol::view::Download;
+use shardfold_core::protocol::view::{Download, ResultVersion};
 
 pub(crate) use self::local::LocalCopy;
 use self::local::{has_layout, open_reference};
 pub(crate) use self::transfer::get_key;
 use self::transfer::{Destination, PIN_RENEWAL_INTERVAL, Transfer};
-pub(crate) use self::value_digests::{build_base_geometry, has_averaged_lanes};
+pub(crate) use self::value_digests::{build_base_geometry, has_averaged_lanes, is_widened};
 use crate::client::{Client, expect_response};
-use crate::files::{StagedOutput, bind_targets, check_replaced_tensors, lock_output};
+use crate::files::{StagedOutput, bind_targets, check_replaced_tensors, is_flat_output, lock_output};
 use crate::model::append_frozen_tensors;
 use crate::parallel::run_blocking;
 use crate::progress::{Phase, Progress};
 use crate::ranks::WritableTensor;
 use crate::source::{MemoryTensor, RangeSink, RangeSource, Update};
+use crate::widening::{Widening, has_rounded_dtypes};
 
 #[derive(Clone, Default)]
 pub struct FetchOptions {
@@ -63,7 +64,9 @@ struct FetchPlan {
     reference: Option<Arc<dyn RangeSource>>,
     /// Those of `slices` that the reference already has.
     current_slices: Vec<SliceIndex>,
-    /// Receives the staged slices of an interrupted download while they are verified.
+    /// Reads the staged slices of an interrupted download.
+    resumed_source: Option<Arc<dyn RangeSource>>,
+    /// Receives them while they are verified.
     resumed_sink: Option<Arc<dyn RangeSink>>,
 }
 
@@ -71,7 +74,7 @@ struct FetchPlan {
 #[derive(Clone)]
 pub struct RoundResult {
     pub round: RoundId,
-    /// The result's dtypes and byte counts, which `--output-dtype f32` makes differ from the model's.
+    /// The result's dtypes and byte counts, which `--output-dtype f32` and `--result-dtype bf16` make differ from the model's.
     pub layout: Arc<Layout>,
     pub byte_count: u64,
     pub download: Download,
@@ -84,7 +87,9 @@ impl RoundResult {
     fn new(download: Download, reader: ReaderId, model: Model, has_frozen: bool) -> Self {
         let fetched = Model { frozen: model.frozen.clone().filter(|_| has_frozen), ..model.clone() }
             .apply_result_dtypes(download.kind);
-        let (layout, geometry) = (fetched.build_full_layout(), Arc::new(fetched.build_full_geometry(download.kind)));
+        let geometry = Arc::new(fetched.build_full_geometry(download.kind).round_result(download.rounding.as_ref()));
+        let layout = fetched.build_full_layout();
+        let layout = if download.rounding.is_some() { layout.round_tensors().into() } else { layout };
         Self { round: download.name.round, byte_count: layout.count_bytes(), layout, download, reader, model, geometry }
     }
 
@@ -103,25 +108,84 @@ impl RoundResult {
 
     /// Returns the sink that overwrites `targets`. Those of skipped frozen tensors stay as they are.
     pub fn bind_targets(&self, targets: Vec<WritableTensor>) -> Result<Arc<dyn RangeSink>> {
-        let layout = self.build_target_layout(targets.iter().map(|(tensor, _)| tensor));
-        bind_targets(targets, &layout)
+        let (layout, widening) = self.build_target_layout(targets.iter().map(|(tensor, _)| tensor));
+        let sink = bind_targets(targets, &layout)?;
+        Ok(widening.map_or(sink.clone(), |widening| widening.wrap_sink(sink)))
+    }
+
+    /// Returns `layout` with F32 for the tensors that the round has rounded to BF16.
+    pub fn build_unrounded_layout(&self) -> Arc<Layout> {
+        let mut layout = self.layout.clone();
+        if self.download.rounding.is_some() {
+            let tensors = &self.model.layout.tensors;
+            Arc::make_mut(&mut layout).tensors[..tensors.len()].clone_from_slice(tensors);
+        }
+        layout
+    }
+
+    /// Returns the layout of local tensors with the `given` names and dtypes, and its mapping if it is not the result's.
+    fn select_local_layout<'a>(
+        &self,
+        given: impl Iterator<Item = (&'a str, &'a str)>,
+    ) -> (Arc<Layout>, Option<Arc<Widening>>) {
+        let unrounded = self.build_unrounded_layout();
+        match self.download.rounding.is_none() || has_rounded_dtypes(&unrounded, given) {
+            true => (self.layout.clone(), None),
+            false => (unrounded, Some(Widening::new(&self.geometry))),
+        }
+    }
+
+    /// Fails if the result has averaged tensors, and all of them have 16 bits.
+    fn check_f32_tensors(&self) -> Result<()> {
+        let lane_types: HashSet<_> = self.layout.tensors.iter().map(|tensor| tensor.lane_type).collect();
+        if lane_types.contains(&LaneType::F32) || lane_types.iter().all(|&lane_type| lane_type == LaneType::Byte) {
+            return Ok(());
+        }
+        let message = format!(
+            "dtype is f32, but round {} has only the 16-bit tensors of its model; a cluster with --output-dtype f32 \
+             serves their unrounded averages",
+            self.round
+        );
+        Err(Error::new(ErrorCode::InvalidArgument, message))
     }
 
     fn is_skipping_frozen(&self) -> bool {
         self.layout.tensors.len() == self.model.layout.tensors.len()
     }
 
-    fn build_target_layout<'a>(&self, targets: impl Iterator<Item = &'a MemoryTensor>) -> Layout {
+    fn build_target_layout<'a>(
+        &self,
+        targets: impl Iterator<Item = &'a MemoryTensor> + Clone,
+    ) -> (Layout, Option<Arc<Widening>>) {
+        let (layout, widening) =
+            self.select_local_layout(targets.clone().map(|tensor| (&*tensor.name, &*tensor.dtype)));
         let names = targets.filter(|_| self.is_skipping_frozen()).map(|tensor| tensor.name.as_str()).collect();
-        append_frozen_tensors(&self.layout, &self.model, names, &Default::default())
+        (append_frozen_tensors(&layout, &self.model, names, &Default::default()), widening)
     }
 }
 
 impl Client {
     /// Returns the selected round and delays its deletion. It waits, without a limit, only for `RoundSelector::After`.
     pub async fn find_result(&self, selector: RoundSelector) -> Result<RoundResult> {
+        self.request_result(selector, ResultVersion::Served).await
+    }
+
+    /// Like `find_result`, for either result of a round with a `ResultDtype`. `Unrounded` is what users select as F32, so it
+    /// fails for a model of 16-bit tensors.
+    pub async fn find_result_version(&self, selector: RoundSelector, version: ResultVersion) -> Result<RoundResult> {
+        let result = self.request_result(selector, version).await?;
+        if version == ResultVersion::Unrounded
+            && let Err(error) = result.check_f32_tensors()
+        {
+            self.release_download(result.round, result.reader, None).await;
+            return Err(error);
+        }
+        Ok(result)
+    }
+
+    pub(crate) async fn request_result(&self, selector: RoundSelector, version: ResultVersion) -> Result<RoundResult> {
         let reader = rand::random();
-        let download = self.get_download(selector, reader).await?;
+        let download = self.get_download(selector, version, reader).await?;
         let model = self.select_model(download.name.round).get_model().await?;
         let result = RoundResult::new(download, reader, model, true);
         let Download { layout_id, ref slices, .. } = result.download;
@@ -132,9 +196,14 @@ impl Client {
         Ok(result)
     }
 
-    /// Like `find_result`. After `Expired`, it removes what an interrupted `fetch_to_path` staged of a deleted round.
-    pub async fn find_result_for_output(&self, selector: RoundSelector, output: &Path) -> Result<RoundResult> {
-        let result = self.find_result(selector).await;
+    /// Like `find_result_version`. After `Expired`, it removes what an interrupted `fetch_to_path` staged of a deleted round.
+    pub async fn find_result_for_output(
+        &self,
+        selector: RoundSelector,
+        version: ResultVersion,
+        output: &Path,
+    ) -> Result<RoundResult> {
+        let result = self.find_result_version(selector, version).await;
         if result.as_ref().is_err_and(|error| error.code == ErrorCode::Expired)
             && let Err(error) = self.discard_expired_staging(output).await
         {
@@ -174,7 +243,12 @@ impl Client {
         let slices = &result.download.slices[..result.geometry.slice_count as usize];
         let slice_digests: Vec<&[u8]> = slices.iter().map(|slice| &slice.digest.0[..]).collect();
         let content_id = Digest::hash_parts(&[&result.download.layout_id.0, &slice_digests.concat()]);
-        let (path, layout, round) = (output.to_owned(), result.layout.clone(), result.round);
+        // A flat vector has no BF16.
+        let (layout, widening) = match is_flat_output(output) {
+            true => result.select_local_layout(std::iter::empty()),
+            false => (result.layout.clone(), None),
+        };
+        let (path, output_layout, round) = (output.to_owned(), layout.clone(), result.round);
         let skipped = result.model.frozen.clone().filter(|_| result.is_skipping_frozen());
         let output_lock = lock_output(output).await;
         let check_tensors = {
@@ -190,18 +264,23 @@ impl Client {
         let staged = Arc::new(run_blocking(open_output).await?);
         let writing = async {
             let plan = self.plan_fetch(result, options, Some(output)).await?;
-            let (path, layout) = (output.to_owned(), result.layout.clone());
+            let path = output.to_owned();
             if options.reference.is_none()
                 && plan.current_slices == plan.slices
-                && run_blocking(move || Ok(has_layout(&path, &layout))).await?
+                && run_blocking(move || Ok(has_layout(&path, &output_layout))).await?
             {
                 self.release_download(result.round, result.reader, None).await;
                 return Ok(false);
             }
-            let download = |sink, resumed_sink| {
-                self.download_slices(result, FetchPlan { resumed_sink, ..plan }, sink, Some(staged.clone()), options)
+            let (sink, source): (Arc<dyn RangeSink>, Arc<dyn RangeSource>) = match widening {
+                Some(widening) => (widening.wrap_sink(staged.clone()), widening.wrap_source(staged.clone())),
+                None => (staged.clone(), staged.clone()),
             };
-            self.record_value_digests(result, staged.clone(), download).await.map(|()| true)
+            let download = |sink, resumed_sink| {
+                let plan = FetchPlan { resumed_source: Some(source), resumed_sink, ..plan };
+                self.download_slices(result, plan, sink, Some(staged.clone()), options)
+            };
+            self.record_value_digests(result, sink, download).await.map(|()| true)
         };
         let is_written = writing.await;
         let cancellation = tokio_util::sync::CancellationToken::new();
@@ -249,15 +328,26 @@ impl Client {
             slices,
             reference: None,
             current_slices: Vec::new(),
+            resumed_source: None,
             resumed_sink: None,
         };
         self.download_slices(result, plan, sink, None, &FetchOptions::default()).await
     }
 
-    pub(crate) async fn get_download(&self, selector: RoundSelector, reader: ReaderId) -> Result<Download> {
-        let response =
-            self.poll_until(Request::GetDownload { selector, reader }, |response| *response != Response::Pending);
+    pub(crate) async fn get_download(
+        &self,
+        selector: RoundSelector,
+        version: ResultVersion,
+        reader: ReaderId,
+    ) -> Result<Download> {
+        let request = Request::GetDownload { selector, reader, version: Some(version) };
+        let response = self.poll_until(request, |response| *response != Response::Pending);
         expect_response!(response.await?, Response::Download(download) => *download)
+    }
+
+    /// Renews the pin of `reader`, and returns `download` with the current locations.
+    pub(crate) async fn refresh_download(&self, download: &Download, reader: ReaderId) -> Result<Download> {
+        self.get_download(RoundSelector::Exactly(download.name.round), download.get_version(), reader).await
     }
 
     /// Lets retention delete `round` now. If the call fails, the reader's pin expires by itself.
@@ -273,7 +363,7 @@ impl Client {
         let renewing = async {
             loop {
                 tokio::time::sleep(PIN_RENEWAL_INTERVAL).await;
-                let _ = self.get_download(RoundSelector::Exactly(result.round), result.reader).await;
+                let _ = self.refresh_download(&result.download, result.reader).await;
             }
         };
         tokio::select! {
@@ -291,8 +381,7 @@ impl Client {
         options.progress.set_total_bytes(result.byte_count);
         let geometry = result.geometry.clone();
         let slices: Vec<_> = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
-        let (mut reference, output, layout) =
-            (options.reference.clone(), output.map(Path::to_owned), result.layout.clone());
+        let (mut reference, output) = (options.reference.clone(), output.map(Path::to_owned));
         if let (Some(Update::Tensors(tensors)), Some(frozen)) = (&mut reference, &result.model.frozen)
             && geometry.slice_count == result.model.vector.slice_count
         {
@@ -302,11 +391,12 @@ impl Client {
         if reference.is_some() || output.is_some() {
             options.progress.set_phase(Phase::Checking);
         }
+        let owned_result = result.clone();
         let reference = run_blocking(move || match reference {
-            Some(reference) => Ok(open_reference(reference, &layout)
+            Some(reference) => Ok(open_reference(reference, &owned_result)
                 .inspect_err(|error| tracing::warn!("downloading without the reference: {error}"))
                 .ok()),
-            None => Ok(output.and_then(|path| open_reference(Update::Path(path), &layout).ok())),
+            None => Ok(output.and_then(|path| open_reference(Update::Path(path), &owned_result).ok())),
         });
         let (reference, mut current_slices) = (reference.await?, Vec::new());
         if let Some(source) = reference.clone() {
@@ -318,7 +408,7 @@ impl Client {
                 current_slices.extend(self.run_pinned(result, copy.find_current_slices(group)).await?);
             }
         }
-        Ok(FetchPlan { geometry, slices, reference, current_slices, resumed_sink: None })
+        Ok(FetchPlan { geometry, slices, reference, current_slices, resumed_source: None, resumed_sink: None })
     }
 
     async fn download_slices(
@@ -329,7 +419,7 @@ impl Client {
         staged: Option<Arc<StagedOutput>>,
         options: &FetchOptions,
     ) -> Result<()> {
-        let FetchPlan { geometry, mut slices, reference, current_slices, resumed_sink } = plan;
+        let FetchPlan { geometry, mut slices, reference, current_slices, resumed_source, resumed_sink } = plan;
         let (download, mut report) = (&result.download, None);
         let downloading = async {
             let open_copy = |source| LocalCopy { source, geometry: &geometry, download };
@@ -340,10 +430,10 @@ impl Client {
                         .await?,
                 );
             }
-            if let Some(staged) = staged.clone() {
+            if let Some((staged, source)) = staged.as_ref().zip(resumed_source) {
                 let resumable = Vec::from_iter(staged.resumable_slices.iter().copied());
                 intact_slices.extend(
-                    self.run_pinned(result, open_copy(staged).find_intact_slices(&resumable, resumed_sink)).await?,
+                    self.run_pinned(result, open_copy(source).find_intact_slices(&resumable, resumed_sink)).await?,
                 );
             }
             slices.retain(|slice| !intact_slices.contains(slice));
@@ -356,7 +446,9 @@ impl Client {
             if let Some(previous) = download.previous.filter(|_| fail::eval("bug-torn-read", |_| ()).is_some()) {
                 // The planted bug: odd slices come from the previous round, and are checked against its manifest.
                 let odd_slices: Vec<_> = slices.extract_if(.., |slice| slice.0 % 2 == 1).collect();
-                let earlier = self.get_download(RoundSelector::Exactly(previous.round), result.reader).await?;
+                let earlier = self
+                    .get_download(RoundSelector::Exactly(previous.round), download.get_version(), result.reader)
+                    .await?;
                 create_transfer(&earlier, &odd_slices).download_slices(result.reader, options.cache.as_deref()).await?;
             }
             let transfer = create_transfer(download, &slices);

@@ -27,7 +27,7 @@ impl Client {
             range_by_name.insert(&tensor.name, end..end + tensor.byte_count);
             end += tensor.byte_count;
         }
-        let layout = result.build_target_layout(targets.iter());
+        let (layout, widening) = result.build_target_layout(targets.iter());
         let stored_by_target = group_stored_names(result, &layout, &targets)?;
         let list_stored_names = |group: &Vec<String>| -> Vec<_> {
             group.iter().filter_map(|name| stored_by_target.get(name)).flatten().copied().collect()
@@ -47,6 +47,7 @@ impl Client {
         self.gather_slice_values(vec![(); slices.len()]).await?;
         slices.retain(|&slice| names.iter().any(|name| is_in_slice(name, slice)));
         let source = run_blocking(move || TensorSet::from_memory(targets)?.bind(&layout)).await?;
+        let source = widening.map_or(source.clone(), |widening| widening.wrap_source(source));
         let copy = LocalCopy { source, geometry, download: &result.download };
         if copy.find_intact_slices(&slices, None).await? == slices {
             return Ok(());

@@ -12,7 +12,7 @@ use shardfold_core::download::tree::{BlockHash, locate_blocks};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::SliceIndex;
-use shardfold_core::protocol::control::{READER_PIN_MS, ReaderId, Request, Response, RoundSelector};
+use shardfold_core::protocol::control::{READER_PIN_MS, ReaderId, Request, Response};
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::download::{DownloadReport, ReadRequest};
 use shardfold_core::protocol::view::{Download, Endpoint};
@@ -188,7 +188,7 @@ impl Transfer {
             {
                 continue;
             }
-            match self.client.get_download(RoundSelector::Exactly(round), reader).await {
+            match self.client.refresh_download(&self.download, reader).await {
                 Ok(download) if download.name == self.download.name => {
                     self.scheduler.lock().holders.update_locations(&download)
                 }

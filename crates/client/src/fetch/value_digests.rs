@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
+use shardfold_core::geometry::{Geometry, RoundKind, Run, VectorSpec};
 use shardfold_core::ids::{RoundId, SliceIndex};
-use shardfold_core::layout::LaneType;
+use shardfold_core::layout::{LaneType, ResultRounding};
 use shardfold_core::protocol::control::RoundSelector;
 
 use super::RoundResult;
@@ -32,9 +32,14 @@ struct ValueHasher {
     digests: Mutex<ValueDigests>,
 }
 
-/// Returns the geometry whose input is an update, and whose output is the result of a round of `kind`.
-pub(crate) fn build_base_geometry(vector: &VectorSpec, kind: RoundKind) -> Geometry {
-    Geometry::new(vector, if vector.is_result_widened(kind) { RoundKind::Average } else { RoundKind::Publish })
+/// Returns the geometry whose input is an update, and whose output is the result of a round of `kind` with `rounding`.
+pub(crate) fn build_base_geometry(vector: &VectorSpec, kind: RoundKind, rounding: Option<&ResultRounding>) -> Geometry {
+    let kind = if vector.is_result_widened(kind) { RoundKind::Average } else { RoundKind::Publish };
+    Geometry::new(vector, kind).round_result(rounding)
+}
+
+pub(crate) fn is_widened(run: Run) -> bool {
+    run.output_type.get_byte_width() > run.lane_type.get_byte_width()
 }
 
 pub(crate) fn has_averaged_lanes(geometry: &Geometry, slice: SliceIndex) -> bool {
@@ -43,8 +48,7 @@ pub(crate) fn has_averaged_lanes(geometry: &Geometry, slice: SliceIndex) -> bool
 
 fn needs_value_digest(geometry: &Geometry, slice: SliceIndex) -> bool {
     let mut runs = geometry.iterate_runs(geometry.get_slice_lanes(slice));
-    has_averaged_lanes(geometry, slice)
-        && runs.any(|run| run.lane_type == LaneType::Byte || run.lane_type != run.output_type)
+    has_averaged_lanes(geometry, slice) && runs.any(|run| run.lane_type == LaneType::Byte || is_widened(run))
 }
 
 impl RangeSink for HashingSink {
@@ -82,7 +86,8 @@ impl Client {
         sink: Arc<dyn RangeSink>,
         download: impl FnOnce(Arc<dyn RangeSink>, Option<Arc<dyn RangeSink>>) -> Work,
     ) -> Result<()> {
-        let geometry = build_base_geometry(&result.model.vector, result.download.kind);
+        let geometry =
+            build_base_geometry(&result.model.vector, result.download.kind, result.download.rounding.as_ref());
         let slices: Vec<_> = geometry.iterate_slices().filter(|&slice| needs_value_digest(&geometry, slice)).collect();
         if self.get_identity().is_operator() {
             return download(sink, None).await;
@@ -104,7 +109,11 @@ impl Client {
                 format!("round {round} has other slices than the model"),
             ));
         }
-        let hasher = SliceHasher::new(build_base_geometry(&result.model.vector, result.download.kind));
+        let hasher = SliceHasher::new(build_base_geometry(
+            &result.model.vector,
+            result.download.kind,
+            result.download.rounding.as_ref(),
+        ));
         let hasher = Arc::new(ValueHasher { hasher, slices: slices.clone(), digests: Mutex::default() });
         self.fetch_slices(&result, slices, hasher.clone()).await?;
         self.store_value_digests(&result, &hasher).await

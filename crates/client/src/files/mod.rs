@@ -59,7 +59,13 @@ pub(crate) fn needs_replacement(path: &Path, layout: &Layout) -> bool {
 }
 
 pub(crate) fn is_flat_file(path: &Path) -> bool {
-    path.is_file() && matches!(tensor_set::get_extension(path).as_str(), "npy" | "f32")
+    path.is_file() && is_flat_output(path)
+}
+
+/// Returns whether a fetch writes `path` as one flat vector.
+pub(crate) fn is_flat_output(path: &Path) -> bool {
+    !path.as_os_str().as_encoded_bytes().ends_with(b"/")
+        && matches!(tensor_set::get_extension(path).as_str(), "npy" | "f32")
 }
 
 /// Returns the layout of one flat F32 vector.

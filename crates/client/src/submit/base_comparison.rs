@@ -1,6 +1,7 @@
 //! Compares an update of weights with its base and with earlier commits, during the pass that prepares it.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -12,10 +13,11 @@ use shardfold_core::layout::LaneType;
 
 use crate::cache_file::known_results::KnownResult;
 use crate::client::Client;
-use crate::fetch::{build_base_geometry, has_averaged_lanes};
+use crate::fetch::{build_base_geometry, has_averaged_lanes, is_widened};
 use crate::parallel::run_blocking;
 use crate::slice_hasher::{HashKind, SliceHasher};
 use crate::source::RangeSource;
+use crate::widening::truncate_lanes;
 
 /// A result that the update has equaled so far.
 struct Candidate {
@@ -30,6 +32,8 @@ pub(crate) struct BaseComparison {
     /// The latest of the compared rounds.
     base: Option<RoundId>,
     bytes_hasher: SliceHasher,
+    /// For the candidates that are rounded. One model has one `ResultRounding`.
+    rounded_hasher: SliceHasher,
     values_hasher: SliceHasher,
     /// The hashing ends with the last one, which in a trained update is usually after its first slices.
     candidates: Mutex<Vec<Candidate>>,
@@ -37,15 +41,16 @@ pub(crate) struct BaseComparison {
 
 impl Candidate {
     fn new(result: &KnownResult, vector: &VectorSpec, slices: &BTreeSet<SliceIndex>) -> Self {
-        let geometry = build_base_geometry(vector, result.kind);
+        let geometry = build_base_geometry(vector, result.kind, result.rounding.as_ref());
         let find_digest = |&slice: &SliceIndex| {
             let iterate_runs = || geometry.iterate_runs(geometry.get_slice_lanes(slice));
             let expected = match result.value_digests.get(&slice) {
                 Some(&digest) => (HashKind::UpdateValues, digest, true),
-                None if iterate_runs().any(|run| run.lane_type != run.output_type) => return None,
+                None if iterate_runs().any(is_widened) => return None,
                 None => {
                     let digest = *result.slice_digests.get(slice.0 as usize)?;
-                    (HashKind::UpdateBytes, digest, iterate_runs().all(|run| run.lane_type != LaneType::Byte))
+                    let kind = if result.rounding.is_some() { HashKind::ResultBytes } else { HashKind::UpdateBytes };
+                    (kind, digest, iterate_runs().all(|run| run.lane_type != LaneType::Byte))
                 }
             };
             Some((slice, expected))
@@ -61,21 +66,37 @@ impl Candidate {
 }
 
 impl BaseComparison {
-    /// Takes each byte of the update once, in any order.
-    pub fn add_range(&self, slice: SliceIndex, offset: u64, bytes: &[u8]) {
+    /// Takes the `bytes` of each range of `lanes` of the update once, in any order.
+    pub fn add_lanes(&self, slice: SliceIndex, lanes: Range<u64>, bytes: &[u8]) {
+        let is_needed =
+            |kind| self.candidates.lock().iter().any(|candidate| candidate.find_digest(slice, kind).is_some());
+        let offset = self.bytes_hasher.geometry.get_input_range(lanes.clone()).start;
         let hashers = [(HashKind::UpdateBytes, &self.bytes_hasher), (HashKind::UpdateValues, &self.values_hasher)];
-        for (kind, hasher) in hashers {
-            let is_needed = self.candidates.lock().iter().any(|candidate| candidate.find_digest(slice, kind).is_some());
-            if is_needed && let Some(actual) = hasher.add_range(kind, slice, offset, bytes) {
-                self.candidates.lock().retain_mut(|candidate| {
-                    let Some((expected, is_conclusive)) = candidate.find_digest(slice, kind) else { return true };
-                    if actual == expected {
-                        candidate.undecided_slices.remove(&slice);
-                    }
-                    actual == expected || !is_conclusive
-                });
+        for (kind, hasher) in hashers.into_iter().filter(|&(kind, _)| is_needed(kind)) {
+            self.compare_digest(slice, kind, hasher.add_range(kind, slice, offset, bytes));
+        }
+        let (kind, geometry) = (HashKind::ResultBytes, &self.rounded_hasher.geometry);
+        if is_needed(kind) {
+            let offset = geometry.get_output_range(lanes.clone()).start;
+            match truncate_lanes(geometry, lanes, bytes) {
+                Some(rounded) => {
+                    self.compare_digest(slice, kind, self.rounded_hasher.add_range(kind, slice, offset, &rounded))
+                }
+                None => self.candidates.lock().retain(|candidate| candidate.find_digest(slice, kind).is_none()),
             }
         }
+    }
+
+    /// `actual` is `None` until the slice is complete.
+    fn compare_digest(&self, slice: SliceIndex, kind: HashKind, actual: Option<Digest>) {
+        let Some(actual) = actual else { return };
+        self.candidates.lock().retain_mut(|candidate| {
+            let Some((expected, is_conclusive)) = candidate.find_digest(slice, kind) else { return true };
+            if actual == expected {
+                candidate.undecided_slices.remove(&slice);
+            }
+            actual == expected || !is_conclusive
+        });
     }
 }
 
@@ -98,10 +119,12 @@ impl Client {
         let is_checked = |&slice: &SliceIndex| self.is_own_slice(slice) && has_averaged_lanes(&geometry, slice);
         let slices = geometry.iterate_slices().filter(is_checked).collect();
         let results = results.iter().filter(|result| result.layout_id == vector.layout_id);
+        let rounding = results.clone().filter_map(|result| result.rounding.as_ref()).next_back();
         Ok(BaseComparison {
             base: results.clone().map(|result| result.round).max(),
             candidates: Mutex::new(results.map(|result| Candidate::new(result, &vector, &slices)).collect()),
             bytes_hasher: SliceHasher::new(geometry.clone()),
+            rounded_hasher: SliceHasher::new(geometry.clone().round_result(rounding)),
             values_hasher: SliceHasher::new(geometry),
         })
     }

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use shardfold_core::error::Result;
 use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::control::{Request, Response, RoundSelector};
-use shardfold_core::protocol::view::{Download, RoundState, RoundSummary};
+use shardfold_core::protocol::view::{Download, ResultVersion, RoundState, RoundSummary};
 
 use crate::cache_file::known_results::{KnownResult, KnownResults};
 use crate::client::{Client, expect_response};
@@ -94,7 +94,8 @@ impl Client {
     /// Returns `None` unless `round` has a result that this site may read. It releases the reader's pin in the same round trip.
     async fn find_manifest(&self, round: RoundId) -> Result<Option<Download>> {
         let reader = rand::random();
-        let build_request = || Cow::Owned(Request::GetDownload { selector: RoundSelector::Exactly(round), reader });
+        let (selector, version) = (RoundSelector::Exactly(round), Some(ResultVersion::Served));
+        let build_request = || Cow::Owned(Request::GetDownload { selector, reader, version });
         let release = Request::ReleaseDownload { round, reader, report: None };
         let result = match self.control.call_pipelined(build_request, Some(&release), self.timeout).await {
             Ok((Response::Download(download), _)) => Ok(*download),

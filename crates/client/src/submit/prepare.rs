@@ -190,14 +190,14 @@ pub(crate) async fn scan_update(
             let range = geometry.get_input_range(lanes.clone());
             let bytes = &mut worker.buffer[..get_length(&range)];
             source.read_range(range.start, bytes)?;
-            match validate_update(&geometry, lanes, bytes, weight) {
+            match validate_update(&geometry, lanes.clone(), bytes, weight) {
                 Ok(block_statistics) => statistics = statistics.merge_statistics(block_statistics),
                 Err(lane) => return Ok(Err(lane)),
             }
             digests.push(InputDigests::from_block(block, bytes));
             tags.extend(key.as_ref().map(|key| key.compute_tag(*slice, block, bytes)));
             if let Some(comparison) = &comparison {
-                comparison.add_range(*slice, range.start, bytes);
+                comparison.add_lanes(*slice, lanes, bytes);
             }
         }
         Ok(Ok((slice.0 as usize, digests, statistics, tags)))

@@ -23,6 +23,7 @@ use crate::files::{TensorSet, check_latest_save};
 use crate::model::{bind_published_tensors, build_update_layout, open_tensors};
 use crate::parallel::run_blocking;
 use crate::source::{RangeSource, Update};
+use crate::widening::has_rounded_dtypes;
 
 /// The metadata of the frozen layout, which no output repeats, has this value for each name that `--copy` has matched.
 const COPIED_MARKER: &str = "copied";
@@ -195,7 +196,13 @@ impl Client {
             tensors.convert_floats(&published.build_full_layout());
         }
         let binding = bind_published_tensors(tensors, &published, has_frozen || slice_count.is_some()).await;
+        let given_dtypes = given.tensors.iter().map(|tensor| (&*tensor.name, &*tensor.dtype));
         let source = binding.map_err(|error| match error.code {
+            ErrorCode::LayoutMismatch if has_rounded_dtypes(&model.layout, given_dtypes) => {
+                let advice = "To publish a result of --result-dtype bf16, fetch it with --dtype f32. To change the \
+                              model, pass --new-layout";
+                Error::new(error.code, format!("{error}. {advice}"))
+            }
             ErrorCode::LayoutMismatch => {
                 Error::new(error.code, format!("{error}. To change the model, pass --new-layout"))
             }

@@ -18,7 +18,7 @@ use super::{decode_values, encode_values};
 pub(super) struct StepReplay<'a> {
     step: &'a Step,
     base: &'a BaseRound,
-    /// The master weights come after the result, and so replace it.
+    /// The master weights or, without them, the unrounded result come after the result, and so replace it.
     inputs: BTreeMap<SumKind, SumStream<'a>>,
     state_hashers: Vec<(SumKind, blake3::Hasher)>,
 }
@@ -34,8 +34,11 @@ fn get_variable_index(kind: SumKind) -> usize {
 
 impl<'a> StepReplay<'a> {
     pub fn new(step: &'a Step, base: &'a BaseRound, slice: SliceIndex, attempt: usize) -> Self {
-        let inputs = step.inputs.iter().map(|&name| (name.kind, SumStream::new(base, SumKey { name, slice }, attempt)));
-        let state_hashers = step.output_kinds[1..].iter().map(|&kind| (kind, blake3::Hasher::new())).collect();
+        let has_master = step.inputs.iter().any(|name| name.kind == SumKind::MasterWeights);
+        let inputs = step.inputs.iter().filter(|name| name.kind != SumKind::Unrounded || !has_master);
+        let inputs = inputs.map(|&name| (name.kind, SumStream::new(base, SumKey { name, slice }, attempt)));
+        let state_kinds = step.output_kinds.iter().filter(|kind| !kind.is_result());
+        let state_hashers = state_kinds.map(|&kind| (kind, blake3::Hasher::new())).collect();
         Self { step, base, inputs: inputs.collect(), state_hashers }
     }
 
@@ -47,15 +50,21 @@ impl<'a> StepReplay<'a> {
         for (&kind, stream) in &mut self.inputs {
             stream.read_next(&mut bytes[..self.base.geometry.count_lane_bytes(kind, lanes.clone()) as usize])?;
             let values = &mut variables[get_variable_index(kind)];
-            if kind != SumKind::Final {
+            if !kind.is_result() {
                 decode_values(LaneType::F32, &bytes, values);
                 continue;
             }
             for run in self.base.geometry.iterate_runs(lanes.clone()) {
                 let values = &mut values[run.lane_offset as usize..][..run.lane_count as usize];
-                decode_values(run.output_type, &bytes[run.output_offset as usize..], values);
+                match kind {
+                    SumKind::Final => decode_values(run.output_type, &bytes[run.output_offset as usize..], values),
+                    _ if run.lane_type == LaneType::Byte => {}
+                    _ => decode_values(run.lane_type, &bytes[run.input_offset as usize..], values),
+                }
             }
-            served_base.clone_from(values);
+            if kind == SumKind::Final {
+                served_base.clone_from(values);
+            }
         }
         let mut outputs = [(); 3].map(|()| vec![0.0; means.len()]);
         let overlaps = |range: &&Range<u64>| range.start < lanes.end && lanes.start < range.end;

@@ -12,7 +12,7 @@ use crate::settings::SettingValue;
 impl RoundOptions {
     /// Returns the feature version below which a node would skip one of these options.
     pub fn get_feature_version(&self) -> FeatureVersion {
-        if self.quorum.is_some() || !self.update_dtype.is_f32() {
+        if self.quorum.is_some() || !self.update_dtype.is_f32() || !self.result_dtype.is_f32() {
             FeatureVersion::V7
         } else {
             FeatureVersion::default()

@@ -133,10 +133,11 @@ impl ClusterState {
             base.filter(|&base| !self.get_round(base).is_err_and(|error| error.code == ErrorCode::Expired)),
         )?;
         let round = self.assemble_round(RoundKind::Average, invited, options);
-        match &options.optimizer {
-            Some(optimizer) => self.add_optimizer(round, optimizer),
-            None => Ok(round),
-        }
+        let round = match &options.optimizer {
+            Some(optimizer) => self.add_optimizer(round, optimizer)?,
+            None => round,
+        };
+        Ok(self.add_result_dtype(round, options.result_dtype))
     }
 
     pub(crate) fn check_base(&self, base: Option<RoundId>) -> Result<()> {
@@ -220,8 +221,7 @@ impl ClusterState {
         round.needs_announcement = round.state == RoundState::Open && self.has_feature_version(FeatureVersion::V7);
         if self.has_feature_version(FeatureVersion::V4) {
             self.previous_max_staleness = self.get_last_max_staleness();
-            self.step_base =
-                round.step.as_ref().and(round.base).and_then(|base| self.load_manifest(base)).map(Arc::new);
+            self.step_base = round.get_step_base().and_then(|base| self.load_manifest(base)).map(Arc::new);
         }
         if round.has_sites() {
             self.last_round_with_sites = Some(round.shape.round);

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Acceptance, ClusterState, FeatureVersion, Round, Shard, check_argument};
-use crate::chain::RoundShape;
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::{Geometry, VectorSpec};
@@ -122,10 +121,11 @@ impl ClusterState {
     }
 
     /// Returns the geometry of the live round, or of one that could open next.
-    pub(crate) fn build_geometry(&self, shape: &RoundShape) -> Geometry {
+    pub(crate) fn build_geometry(&self, round: &Round) -> Geometry {
+        let shape = &round.shape;
         match self.rounds.get(&shape.round).and_then(|round| round.new_model.as_ref()) {
             Some(model) => model.build_full_geometry(shape.kind),
-            None => Geometry::new(&self.get_model().vector, shape.kind),
+            None => Geometry::new(&self.get_model().vector, shape.kind).round_result(round.get_result_rounding()),
         }
     }
 
@@ -258,7 +258,7 @@ impl ClusterState {
 
     /// Follows a change of the slice count. Assigning in turn gives each aggregator a share of any frozen tensors.
     pub(super) fn reassign_slices(&mut self) {
-        let live_count = self.get_live_round().map(|round| self.build_geometry(&round.shape).slice_count);
+        let live_count = self.get_live_round().map(|round| self.build_geometry(round).slice_count);
         let slice_count = live_count.unwrap_or(self.get_model().vector.slice_count) as usize;
         if slice_count == self.shards.len() {
             return;

@@ -68,6 +68,7 @@ impl RoundOpening {
             // These grow with the model, and an aborted round does not need them.
             (step.unstepped_lanes, step.variance_lanes, step.imported_state, step.running_statistics) =
                 Default::default();
+            step.rounding.iter_mut().chain(&mut step.base_rounding).for_each(|rounding| *rounding = Arc::default());
         }
         Self {
             kind: round.shape.kind,

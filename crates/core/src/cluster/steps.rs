@@ -1,4 +1,4 @@
-//! Opening and committing the rounds that have a step: those with a server optimizer, and rollbacks.
+//! Opening and committing the rounds that have a step: those with a server optimizer or a rounded result, and rollbacks.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,11 +7,12 @@ use super::{Acceptance, ClusterState, FeatureVersion, Round, check_argument};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::RoundId;
 use crate::layout::{DEFAULT_UNSTEPPED_GLOBS, VARIANCE_GLOBS};
-use crate::layout::{LaneType, Layout};
+use crate::layout::{LaneType, Layout, ResultRounding, TensorSpec};
+use crate::model::Model;
 use crate::protocol::view::RoundState;
 use crate::step::{Optimizer, RunningStatistics, Step};
 use crate::sum_name::{SumKind, SumName};
-use crate::update_kind::UpdateKind;
+use crate::update_kind::{ResultDtype, UpdateKind};
 
 fn find_unstepped_lanes(layout: &Layout, globs: &[String]) -> Result<Vec<Range<u64>>> {
     let parse_glob = |text: &String| {
@@ -31,7 +32,29 @@ fn find_unstepped_lanes(layout: &Layout, globs: &[String]) -> Result<Vec<Range<u
     Ok(ranges)
 }
 
+impl Model {
+    fn has_16_bit_lanes(&self) -> bool {
+        self.vector.segments.iter().any(|segment| matches!(segment.lane_type, LaneType::BF16 | LaneType::F16))
+    }
+
+    /// Returns whether a `ResultDtype` applies. It does not while `--output-dtype f32` widens other tensors.
+    pub(crate) fn can_round_results(&self) -> bool {
+        self.layout.tensors.iter().any(TensorSpec::is_narrowable)
+            && !(self.vector.is_output_f32 && self.has_16_bit_lanes())
+    }
+}
+
 impl ClusterState {
+    /// A schedule continues with unrounded results after a change to a model that `dtype` does not apply to.
+    pub(super) fn add_result_dtype(&self, mut round: Round, dtype: ResultDtype) -> Round {
+        if dtype.is_f32() || !self.get_model().can_round_results() {
+            return round;
+        }
+        let mut step = round.step.take().map_or_else(Step::from_mean, Arc::unwrap_or_clone);
+        step.round_result(self.get_model().layout.build_result_rounding().into());
+        round.add_step(step)
+    }
+
     fn load_step_base(&self, base: RoundId) -> Result<(Arc<Round>, Acceptance)> {
         self.check_base(Some(base))?;
         self.check_base_model(Some(base))?;
@@ -69,14 +92,14 @@ impl ClusterState {
                 base.shape.round
             )
         })?;
-        let has_16_bit_lanes =
-            model.vector.segments.iter().any(|segment| matches!(segment.lane_type, LaneType::BF16 | LaneType::F16));
+        let has_16_bit_lanes = model.has_16_bit_lanes();
         let mut kinds = vec![SumKind::Final];
         kinds.extend(optimizer.algorithm.get_moments());
         kinds.extend((has_16_bit_lanes && !model.vector.is_output_f32).then_some(SumKind::MasterWeights));
         let unstepped_lanes = find_unstepped_lanes(&model.layout, &optimizer.unstepped_globs)?;
         let mut step =
             Step::new(Some(optimizer.clone()), unstepped_lanes, base.shape.kind, manifest.iterate_names(), kinds);
+        step.base_rounding = base.get_result_rounding().cloned().map(Arc::new);
         match optimizer.updates {
             _ if !self.has_feature_version(FeatureVersion::V4) => {}
             UpdateKind::Weights if has_16_bit_lanes && model.vector.is_output_f32 => step.round_gradient_base(),
@@ -114,7 +137,10 @@ impl ClusterState {
         (round.shape.kind, round.shape.groups) = (base.shape.kind, Vec::new());
         round.update_rules.kind = base.get_result_kind();
         let kinds = manifest.iterate_names().map(|name| name.kind).collect();
-        Ok(round.add_step(Step::new(None, Vec::new(), base.shape.kind, manifest.iterate_names(), kinds)))
+        let mut step = Step::new(None, Vec::new(), base.shape.kind, manifest.iterate_names(), kinds);
+        step.rounding = base.get_result_rounding().cloned().map(Arc::new);
+        step.base_rounding.clone_from(&step.rounding);
+        Ok(round.add_step(step))
     }
 
     pub(super) fn check_scheduled_optimizer(&self, optimizer: &Optimizer, is_base_latest: bool) -> Result<()> {
@@ -135,7 +161,7 @@ impl ClusterState {
 
     /// Returns whether the live round's step reads round `id`, which must then not be deleted.
     pub(super) fn is_step_base(&self, id: RoundId) -> bool {
-        self.get_live_round().is_some_and(|round| round.step.is_some() && round.base == Some(id))
+        self.get_live_round().is_some_and(|round| round.get_step_base() == Some(id))
     }
 }
 
@@ -143,6 +169,19 @@ impl Round {
     fn add_step(mut self, step: Step) -> Self {
         self.shape.step_output_count = step.output_kinds.len() as u32;
         Self { step: Some(Arc::new(step)), ..self }
+    }
+
+    /// Returns the base, if the step reads it.
+    pub(crate) fn get_step_base(&self) -> Option<RoundId> {
+        self.base.filter(|_| self.step.as_ref().is_some_and(|step| !step.inputs.is_empty()))
+    }
+
+    pub fn get_result_rounding(&self) -> Option<&ResultRounding> {
+        self.step.as_ref()?.rounding.as_deref()
+    }
+
+    pub(crate) fn get_result_dtype(&self) -> ResultDtype {
+        if self.get_result_rounding().is_some() { ResultDtype::BF16 } else { ResultDtype::F32 }
     }
 
     pub(crate) fn get_running_statistics(&self) -> Option<&RunningStatistics> {

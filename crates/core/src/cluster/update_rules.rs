@@ -76,7 +76,7 @@ impl Round {
     }
 
     pub fn is_rollback(&self) -> bool {
-        self.step.as_ref().is_some_and(|step| step.optimizer.is_none())
+        self.step.as_ref().is_some_and(|step| step.is_rollback())
     }
 
     pub fn get_update_kind(&self) -> UpdateKind {

@@ -41,7 +41,7 @@ pub(super) struct SliceCosts {
 impl SliceCosts {
     pub fn new(state: &ClusterState, round: &Round) -> Self {
         let (shape, step_inputs) = (&round.shape, load_step_inputs(state, round));
-        let geometry = state.build_geometry(shape);
+        let geometry = state.build_geometry(round);
         let slice_count = u64::from(geometry.slice_count);
         let ranges = geometry.iterate_slices().map(|slice| geometry.get_output_range(geometry.get_slice_lanes(slice)));
         let mut sizes = Vec::from_iter(ranges.map(|range| range.end - range.start + SUM_FILE_OVERHEAD_BYTES));
@@ -59,7 +59,9 @@ impl SliceCosts {
             _ => (longest_span + 1, 2),
         };
         let state_bytes = u64::from(shape.step_output_count.saturating_sub(1)) * partial_bytes;
-        let count_input_bytes = |name: SumName| if name.kind == SumKind::Final { largest_bytes } else { partial_bytes };
+        // The base's result may be unrounded where this round's is not.
+        let base_bytes = if round.get_result_rounding().is_some() { partial_bytes } else { largest_bytes };
+        let count_input_bytes = |name: SumName| if name.kind == SumKind::Final { base_bytes } else { partial_bytes };
         let cumulative_bytes = sizes.iter().filter(|_| owner_count == 0).scan(0, |total_bytes, bytes| {
             *total_bytes += bytes;
             Some(*total_bytes)

@@ -67,7 +67,7 @@ impl LiveState {
         Self {
             round: round.shape.round,
             is_inherited,
-            geometry: state.build_geometry(&round.shape),
+            geometry: state.build_geometry(round),
             sites: SiteMonitor::new(round, now),
             // A new leader does not know what its predecessor allowed, and must not discard running passes.
             runnable_group_count: if is_inherited && !round.members.is_empty() {

@@ -61,6 +61,7 @@ fn build_round_record(state: &ClusterState, round: &Round) -> RoundRecord {
         optimizer: round.get_optimizer().cloned(),
         updates: round.get_update_kind(),
         update_dtype: round.update_rules.dtype,
+        result_dtype: round.get_result_dtype(),
         max_staleness: round.update_rules.max_staleness,
         opened_at_ms: round.opened_at_ms,
         cutoff_at_ms: round.cutoff_at_ms,

@@ -18,7 +18,7 @@ use crate::model::Model;
 use crate::protocol::access::AccessChange;
 use crate::protocol::control::{ReaderId, Request, Response, RoundSelector};
 use crate::protocol::report::SiteReport;
-use crate::protocol::view::{RoundState, SiteOutcome};
+use crate::protocol::view::{ResultVersion, RoundState, SiteOutcome};
 use crate::settings::NodeSpec;
 
 /// Returns whether the coordinator must confirm its leadership and apply its log before it handles `request`.
@@ -264,8 +264,8 @@ impl Leader {
             }
             Request::ListRounds => Step::ReadHistory(HistoryPage::Summaries { before: RoundId(u64::MAX) }),
             Request::ListRoundsBefore { round } => Step::ReadHistory(HistoryPage::Summaries { before: *round }),
-            Request::GetDownload { selector, reader } => {
-                self.handle_download(state, identity, *selector, *reader, may_wait)?
+            Request::GetDownload { selector, reader, version } => {
+                self.handle_download(state, identity, *selector, *reader, *version, may_wait)?
             }
             Request::ReportDownload(report) => {
                 self.download_order.record_report(identity, report, false);
@@ -433,6 +433,7 @@ impl Leader {
         identity: &Identity,
         selector: RoundSelector,
         reader: ReaderId,
+        version: Option<ResultVersion>,
         may_wait: bool,
     ) -> Result<Step> {
         let latest = state.find_latest_readable_round(identity);
@@ -452,7 +453,7 @@ impl Leader {
         let Some((round, frozen_round)) = self.prepare_download(state, id, may_wait)?.zip(frozen_round) else {
             return Ok(wait_or_respond(may_wait, Topic::Reports, || Response::Pending));
         };
-        let download = self.build_download(state, &round, &frozen_round, &model, identity)?;
+        let download = self.build_download(state, &round, &frozen_round, &model, identity, version)?;
         self.reader_pins.pin_round(id, identity, reader, self.clock.get_now())?;
         Ok(Step::Respond(Response::Download(download.into())))
     }

@@ -16,6 +16,7 @@ pub(super) fn check_new_options(state: &ClusterState, options: &RoundOptions, ha
     options.optimizer.iter().try_for_each(|optimizer| state.check_unstepped_globs(optimizer))?;
     let message = describe_invalid_staleness(options, has_base)
         .or_else(|| describe_invalid_dtype(state, options))
+        .or_else(|| describe_invalid_result_dtype(state, options))
         .or_else(|| describe_omission(state, options));
     message.map_or(Ok(()), |message| Err(Error::new(ErrorCode::InvalidArgument, message)))
 }
@@ -52,6 +53,16 @@ fn describe_invalid_dtype(state: &ClusterState, options: &RoundOptions) -> Optio
         _ => "that rounds only F32 tensors, and the model has none besides copied ones and running statistics",
     };
     Some(format!("update_dtype is {}, but {requirement}", options.update_dtype))
+}
+
+fn describe_invalid_result_dtype(state: &ClusterState, options: &RoundOptions) -> Option<String> {
+    (!options.result_dtype.is_f32() && !state.get_model().can_round_results()).then(|| {
+        format!(
+            "result_dtype is {}, but that needs a model with F32 tensors besides copied ones and running statistics, and \
+             without 16-bit tensors under --output-dtype f32",
+            options.result_dtype
+        )
+    })
 }
 
 /// Sites keep sending what they sent before, so a default must not drop the optimizer or switch deltas to weights.

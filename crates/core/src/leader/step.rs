@@ -9,7 +9,7 @@ use crate::sum_name::{SumKey, SumName};
 /// Returns the base round's manifest, without the state that the step does not read.
 pub(super) fn load_step_inputs(state: &ClusterState, round: &Round) -> Option<Acceptance> {
     let step = round.step.as_ref()?;
-    let mut manifest = state.load_manifest(round.base?).expect("the base of a live step is not deleted");
+    let mut manifest = state.load_manifest(round.get_step_base()?).expect("the base of a live step is not deleted");
     manifest.state.retain(|sum| step.inputs.contains(&sum.name));
     // Any further slices have frozen tensors.
     manifest.slices.truncate(state.shards.len());

@@ -17,10 +17,10 @@ use crate::ids::{RoundId, SiteId, SliceIndex, UnixMillis};
 use crate::model::Model;
 use crate::protocol::control::MAX_PAGE_LENGTH;
 use crate::protocol::view::{
-    Download, Endpoint, OfferView, Refusal, RoundState, RoundSummary, RoundView, SiteInfo, SiteOutcome, SiteView,
-    SliceLocation,
+    Download, Endpoint, OfferView, Refusal, ResultVersion, RoundState, RoundSummary, RoundView, SiteInfo, SiteOutcome,
+    SiteView, SliceLocation,
 };
-use crate::sum_name::SumKey;
+use crate::sum_name::{SumKey, SumKind};
 
 /// Returns the site IDs that `reader` may see in `round`.
 fn get_visible_sites(round: &Round, reader: &Identity) -> Option<RangeInclusive<SiteId>> {
@@ -40,6 +40,7 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
         optimizer: round.get_optimizer().cloned(),
         updates: round.get_update_kind(),
         update_dtype: round.update_rules.dtype,
+        result_dtype: round.get_result_dtype(),
         max_staleness: round.update_rules.max_staleness,
         stale_bases: round.update_rules.stale_bases.clone(),
         may_hold_statistics: round.get_running_statistics().is_some(),
@@ -103,6 +104,25 @@ pub(super) fn list_sites(state: &ClusterState, now_ms: UnixMillis) -> Vec<SiteIn
     state.sites.iter().map(describe_site).collect()
 }
 
+/// Returns the sum of `manifest` that `version` selects.
+fn select_result(manifest: &Acceptance, version: Option<ResultVersion>) -> &Acceptance {
+    let unrounded = manifest.state.iter().find(|sum| sum.name.kind == SumKind::Unrounded);
+    unrounded.filter(|_| version == Some(ResultVersion::Unrounded)).unwrap_or(manifest)
+}
+
+/// Refuses a client that sends no `ResultVersion`, if it could not decode the download.
+fn check_rounding_support(round: &Round, reader: &Identity) -> Result<()> {
+    let cause = match round.step.as_deref() {
+        Some(step) if step.rounding.is_some() => "has",
+        // Only an operator receives the step.
+        Some(step) if step.base_rounding.is_some() && reader.is_operator() => "continues a round with",
+        _ => return Ok(()),
+    };
+    let message =
+        format!("round {} {cause} the result_dtype bf16; read it with release 0.7.0 or later", round.shape.round);
+    Err(Error::new(ErrorCode::UpgradeRequired, message))
+}
+
 impl Leader {
     /// The serial is a hash of the view, so it survives a change of leader.
     pub(super) fn build_site_view(&self, round: &Round, site: SiteId) -> SiteView {
@@ -126,17 +146,22 @@ impl Leader {
         frozen_round: &Round,
         model: &Model,
         reader: &Identity,
+        version: Option<ResultVersion>,
     ) -> Result<Download> {
         let id = round.shape.round;
         // Aggregators serve a sum only by its name, which hashes the other sites' offers and so cannot be guessed.
         if !round.is_readable_by(reader) {
             return Err(Error::new(ErrorCode::Unauthorized, format!("only an operator may download round {id}")));
         }
-        let manifest = round.get_manifest().ok_or_else(|| match round.state {
+        let outputs = round.get_manifest().ok_or_else(|| match round.state {
             RoundState::Aborted => round.build_abort_error(),
             RoundState::Committed => Error::new(ErrorCode::Expired, format!("round {id} is deleted")),
             _ => Error::new(ErrorCode::NotCommitted, format!("round {id} has not committed yet")),
         })?;
+        if version.is_none() {
+            check_rounding_support(round, reader)?;
+        }
+        let manifest = select_result(outputs, version);
         let mut endpoints: Vec<Endpoint> = Vec::new();
         let (mut endpoint_indexes, mut root_secrets) = (BTreeMap::new(), Vec::new());
         let mut locate_slices = |manifest: &Acceptance| {
@@ -171,7 +196,7 @@ impl Leader {
             slices
         };
         let (mut slices, mut frozen) = (locate_slices(manifest), None);
-        if let Some(source) = frozen_round.get_manifest().filter(|source| source.name != manifest.name) {
+        if let Some(source) = frozen_round.get_manifest().filter(|source| source.name != outputs.name) {
             frozen = Some(SumKey { name: source.name, slice: SliceIndex(slices.len() as u32) });
             slices.extend(locate_slices(source).into_iter().skip(slices.len()));
         }
@@ -179,7 +204,8 @@ impl Leader {
         if reader.is_operator() {
             let members = round.members.iter().filter(|(_, member)| !member.is_dropped);
             step.clone_from(&round.step);
-            state_sums.extend(manifest.state.iter().map(|sum| (sum.name, locate_slices(sum))));
+            let other_outputs = outputs.state.iter().filter(|sum| sum.name != manifest.name);
+            state_sums.extend(other_outputs.map(|sum| (sum.name, locate_slices(sum))));
             accepted.extend(members.map(|(&site, member)| (site, member.offer)));
         }
         let layout_id = model.vector.layout_id;
@@ -187,7 +213,8 @@ impl Leader {
             .iterate_hot_results()
             .filter(|(kept, _)| kept.shape.round < id && kept.is_readable_by(reader))
             .filter(|(kept, _)| state.find_model_name(kept.shape.round) == state.find_model_name(id));
-        let (previous, ticket) = (earlier.next_back().map(|(_, kept)| kept.name), self.issue_ticket(state, reader));
+        let previous = earlier.next_back().map(|(_, kept)| select_result(kept, version).name);
+        let ticket = self.issue_ticket(state, reader);
         let derive_secrets = |root: Secret| ResultSecrets {
             result: root.derive_result_secret(manifest.name),
             frozen: frozen.map(|first| root.derive_result_secret(first.name)),
@@ -201,6 +228,7 @@ impl Leader {
             ticket,
             name: manifest.name,
             kind: round.shape.kind,
+            rounding: round.get_result_rounding().filter(|_| manifest.name == outputs.name).cloned(),
             layout_id,
             accepted,
             endpoints,

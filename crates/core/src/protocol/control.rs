@@ -16,7 +16,9 @@ use super::metadata::{
 };
 use super::records::{ActionRecord, RoundRecord, SignedReceipt};
 use super::report::{AggregatorReport, SiteReport};
-use super::view::{ClusterStatus, Download, Explanation, NodeStatus, RoundSummary, RoundView, SiteInfo, SiteView};
+use super::view::{
+    ClusterStatus, Download, Explanation, NodeStatus, ResultVersion, RoundSummary, RoundView, SiteInfo, SiteView,
+};
 use crate::chain::Offer;
 use crate::constant::Constant;
 use crate::digest::Digest;
@@ -32,7 +34,7 @@ use crate::settings::{ClusterSettings, NodeSpec, SettingValue};
 use crate::statistics::Statistic;
 use crate::step::Optimizer;
 use crate::sum_name::SumName;
-use crate::update_kind::{UpdateDtype, UpdateKind};
+use crate::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
 
 /// The time for which a coordinator holds a poll, unless it has announced a longer one with `Response::PollTime`.
 pub const LONG_POLL_MS: u64 = 1000;
@@ -80,7 +82,13 @@ pub enum Request {
     /// Only an operator names the `site`. Replies `Receipt`.
     GetReceipt { round: RoundId, site: Option<SiteId> },
     /// Replies `Download`, or `Pending` for `After`. It delays the round's deletion for `READER_PIN_MS`.
-    GetDownload { selector: RoundSelector, reader: ReaderId },
+    GetDownload {
+        selector: RoundSelector,
+        reader: ReaderId,
+        /// `None` from releases before 0.7.0, which cannot read a rounded result.
+        #[serde(default)]
+        version: Option<ResultVersion>,
+    },
     /// Ends the delay that the `GetDownload` of this identity and `reader` caused. Replies `Done`.
     ReleaseDownload { round: RoundId, reader: ReaderId, report: Option<DownloadReport> },
     /// A running download's rates. Replies `Ticket`.
@@ -325,6 +333,9 @@ pub struct RoundOptions {
     /// What sites round their deltas to.
     #[serde(default, skip_serializing_if = "UpdateDtype::is_f32")]
     pub update_dtype: UpdateDtype,
+    /// What the result is rounded to for sites.
+    #[serde(default, skip_serializing_if = "ResultDtype::is_f32")]
+    pub result_dtype: ResultDtype,
     /// Updates must declare their kind. The commands of release 0.3.0 do not set it.
     #[serde(default)]
     pub is_kind_required: bool,

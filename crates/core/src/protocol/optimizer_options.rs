@@ -7,7 +7,7 @@ use crate::constant::Constant;
 use crate::error::{Error, ErrorCode, Result};
 use crate::layout::DEFAULT_UNSTEPPED_GLOBS;
 use crate::step::{Algorithm, GradientBase, Optimizer, OptimizerKind};
-use crate::update_kind::{UpdateDtype, UpdateKind};
+use crate::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
 
 /// What a user gave on the command line or in Python.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -23,6 +23,7 @@ pub struct OptimizerOptions {
     pub no_step: Option<Vec<String>>,
     pub max_staleness: Option<u32>,
     pub update_dtype: Option<UpdateDtype>,
+    pub result_dtype: Option<ResultDtype>,
 }
 
 fn build_option_error<T>(message: String) -> Result<T> {
@@ -62,6 +63,7 @@ impl OptimizerOptions {
                 is_kind_required: self.updates.is_some(),
                 max_staleness: self.max_staleness.unwrap_or(0),
                 update_dtype: self.update_dtype.unwrap_or_default(),
+                result_dtype: self.result_dtype.unwrap_or_default(),
                 ..RoundOptions::default()
             }),
         }

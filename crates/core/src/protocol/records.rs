@@ -13,7 +13,7 @@ use crate::geometry::{RoundKind, VectorSpec};
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
 use crate::model::Model;
 use crate::step::Optimizer;
-use crate::update_kind::{UpdateDtype, UpdateKind};
+use crate::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
 
 /// A logged request of an operator, an enrollment, or a deletion by `keep_rounds`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,8 @@ pub struct RoundRecord {
     pub updates: UpdateKind,
     #[serde(default)]
     pub update_dtype: UpdateDtype,
+    #[serde(default)]
+    pub result_dtype: ResultDtype,
     pub max_staleness: u32,
     pub opened_at_ms: UnixMillis,
     pub cutoff_at_ms: UnixMillis,

@@ -15,11 +15,12 @@ use crate::download::order::Ticket;
 use crate::error::{Error, ErrorCode};
 use crate::geometry::RoundKind;
 use crate::ids::{NodeName, RoundId, SiteId, SliceIndex, UnixMillis};
+use crate::layout::ResultRounding;
 use crate::settings::{ClusterSettings, NodeRole};
 use crate::statistics::Outlier;
 use crate::step::{Optimizer, Step};
-use crate::sum_name::{SumKey, SumName};
-use crate::update_kind::{UpdateDtype, UpdateKind};
+use crate::sum_name::{SumKey, SumKind, SumName};
+use crate::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -78,6 +79,8 @@ pub struct RoundView {
     pub updates: UpdateKind,
     #[serde(default)]
     pub update_dtype: UpdateDtype,
+    #[serde(default)]
+    pub result_dtype: ResultDtype,
     pub max_staleness: u32,
     /// The rounds besides `base` that an update may have been trained from, newest first.
     pub stale_bases: Vec<RoundId>,
@@ -158,6 +161,9 @@ pub struct RoundSummary {
 pub struct Download {
     pub name: SumName,
     pub kind: RoundKind,
+    /// Set if `name` is a rounded result.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rounding: Option<ResultRounding>,
     pub layout_id: Digest,
     /// Empty unless the caller is an operator.
     pub accepted: Vec<(SiteId, Offer)>,
@@ -174,8 +180,24 @@ pub struct Download {
     pub caches: Vec<String>,
     /// `None` unless the caller is an operator.
     pub step: Option<Arc<Step>>,
-    /// The optimizer state. Empty unless the caller is an operator.
+    /// The step's outputs that are not `name`, without any rounded result. Empty unless the caller is an operator.
     pub state: Vec<(SumName, Vec<SliceLocation>)>,
+}
+
+impl Download {
+    /// Returns what selects this result again.
+    pub fn get_version(&self) -> ResultVersion {
+        if self.name.kind == SumKind::Unrounded { ResultVersion::Unrounded } else { ResultVersion::Served }
+    }
+}
+
+/// Selects one of the two results of a round with a `ResultDtype`. In any other round they are the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ResultVersion {
+    /// What sites train from.
+    #[default]
+    Served,
+    Unrounded,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::{Algorithm, GradientBase, Optimizer, Step};
 use crate::arithmetic::{InvalidLane, write_mean};
 use crate::constant::Constant;
-use crate::geometry::{Geometry, VectorSpec, get_length};
+use crate::geometry::{Geometry, RoundKind, VectorSpec, find_span, get_length};
 use crate::half_float::{narrow_to_bf16, narrow_to_f16, widen_bf16, widen_f16};
 use crate::layout::LaneType;
 use crate::sum_name::SumKind;
@@ -19,20 +19,28 @@ use crate::update_kind::UpdateKind;
 pub struct StepBuffers {
     geometry: Arc<Geometry>,
     base_geometry: Arc<Geometry>,
+    /// That of `SumKind::Unrounded`.
+    unrounded_geometry: Arc<Geometry>,
     lanes: Range<u64>,
     /// `Partial` has the totals. Any other has the base round's sum before the step, and the new one after it.
     buffers: BTreeMap<SumKind, Vec<f32>>,
 }
 
 impl StepBuffers {
-    /// The totals, the result, the master weights and two moments.
-    pub const MAX_BYTES_PER_LANE: usize = 5 * size_of::<f32>();
+    /// The totals, the result, two moments, the master weights and the unrounded result.
+    pub const MAX_BYTES_PER_LANE: usize = 6 * size_of::<f32>();
 
     /// `geometry` is that of the step's round. Clones share the geometries.
     pub fn new(vector: &VectorSpec, geometry: Arc<Geometry>, step: &Step) -> Self {
-        let kinds = step.output_kinds.iter().copied().chain([SumKind::Partial, SumKind::MasterWeights]);
-        let base_geometry = Arc::new(Geometry::new(vector, step.base_kind));
-        Self { geometry, base_geometry, lanes: 0..0, buffers: kinds.map(|kind| (kind, Vec::new())).collect() }
+        let kinds = step.output_kinds.iter().copied().chain(step.inputs.iter().map(|input| input.kind));
+        let kinds = kinds.chain([SumKind::Partial, SumKind::MasterWeights]);
+        let base_geometry = Arc::new(Geometry::new(vector, step.base_kind).round_result(step.base_rounding.as_deref()));
+        let unrounded_geometry = match step.rounding {
+            Some(_) => Arc::new(Geometry::new(vector, RoundKind::Average)),
+            None => geometry.clone(),
+        };
+        let buffers = kinds.map(|kind| (kind, Vec::new())).collect();
+        Self { geometry, base_geometry, unrounded_geometry, lanes: 0..0, buffers }
     }
 
     pub fn get_geometry(&self) -> &Geometry {
@@ -59,15 +67,64 @@ impl StepBuffers {
 
     /// Returns a lane whose result or state is not finite as the error.
     pub fn apply_step(&mut self, step: &Step, total_weight: u64) -> Result<(), InvalidLane> {
-        let Some(optimizer) = &step.optimizer else { return Ok(()) };
-        let mut buffers: Vec<&mut [f32]> = self.buffers.values_mut().map(Vec::as_mut_slice).collect();
-        let [totals, result, moments @ .., weights] = &mut buffers[..] else { unreachable!("sorted by `SumKind`") };
-        let (lanes, result): (_, &mut [u8]) = (self.lanes.clone(), bytemuck::cast_slice_mut(result));
-        if step.inputs.iter().all(|input| input.kind != SumKind::MasterWeights) {
-            widen_result(&self.base_geometry, lanes.clone(), result, weights);
+        if step.is_rollback() {
+            return Ok(());
         }
-        let update_runs = self.geometry.iterate_runs(lanes.clone());
-        for (run, update_run) in self.base_geometry.iterate_runs(lanes.clone()).zip(update_runs) {
+        let (lanes, mut buffers, mut unrounded) = (self.lanes.clone(), Vec::new(), None::<&mut [u8]>);
+        for (kind, buffer) in &mut self.buffers {
+            match kind {
+                SumKind::Unrounded => unrounded = Some(bytemuck::cast_slice_mut(buffer)),
+                _ => buffers.push(buffer.as_mut_slice()),
+            }
+        }
+        let [totals, result, moments @ .., weights] = &mut buffers[..] else { unreachable!("sorted by `SumKind`") };
+        let result: &mut [u8] = bytemuck::cast_slice_mut(result);
+        let mut divisor = total_weight;
+        if let Some(optimizer) = &step.optimizer {
+            match unrounded.as_deref().filter(|_| step.base_rounding.is_some()) {
+                _ if step.inputs.iter().any(|input| input.kind == SumKind::MasterWeights) => {}
+                Some(unrounded) => widen_result(&self.unrounded_geometry, lanes.clone(), unrounded, weights),
+                None => widen_result(&self.base_geometry, lanes.clone(), result, weights),
+            }
+            let range = OptimizerRange { step, optimizer, lanes: lanes.clone(), base_geometry: &self.base_geometry };
+            range.step_lanes(&self.geometry, total_weight, result, totals, moments, weights);
+            // Dividing by 1 is exact, so `write_mean` then only rounds to each dtype and keeps the copied lanes.
+            divisor = 1;
+        }
+        write_mean(&self.geometry, lanes.clone(), totals, divisor, result);
+        if let Some(unrounded) = unrounded.filter(|_| step.rounding.is_some()) {
+            write_mean(&self.unrounded_geometry, lanes.clone(), totals, divisor, unrounded);
+        }
+        widen_result(&self.geometry, lanes.clone(), result, totals);
+        let mut outputs = moments.iter().chain([&*weights, &*totals]);
+        let index = outputs.find_map(|values| values.iter().position(|value| !value.is_finite()));
+        index.map_or(Ok(()), |index| Err(InvalidLane(lanes.start + index as u64)))
+    }
+}
+
+struct OptimizerRange<'a> {
+    step: &'a Step,
+    optimizer: &'a Optimizer,
+    lanes: Range<u64>,
+    base_geometry: &'a Geometry,
+}
+
+impl OptimizerRange<'_> {
+    /// Updates `moments` and `weights`, and replaces the averaged lanes of `totals` by the new weights.
+    fn step_lanes(
+        &self,
+        geometry: &Geometry,
+        total_weight: u64,
+        served_base: &[u8],
+        totals: &mut [f32],
+        moments: &mut [&mut [f32]],
+        weights: &mut [f32],
+    ) {
+        let Self { step, optimizer, ref lanes, base_geometry } = *self;
+        for run in base_geometry.iterate_runs(lanes.clone()) {
+            // The base's runs are the same as an update's or subdivide them, but a widened publish has other types.
+            let first_lane = lanes.start + run.lane_offset;
+            let update_run = geometry.iterate_runs(first_lane..first_lane + 1).next().expect("each lane has a run");
             let (mut start, end) = (run.lane_offset as usize, (run.lane_offset + run.lane_count) as usize);
             while start < end && run.lane_type != LaneType::Byte {
                 let (is_stepped, lane_count) = find_span(&step.unstepped_lanes, lanes.start + start as u64);
@@ -81,7 +138,7 @@ impl StepBuffers {
                         compute_gradient(
                             optimizer,
                             values,
-                            (run.output_type, &result[base_offset as usize..]),
+                            (run.output_type, &served_base[base_offset as usize..]),
                             if step.is_gradient_base_rounded { update_run.lane_type } else { LaneType::F32 },
                             weights,
                         );
@@ -102,21 +159,6 @@ impl StepBuffers {
                 start = span.end;
             }
         }
-        // Dividing by 1 is exact, so this only rounds to each dtype and keeps the copied lanes.
-        write_mean(&self.geometry, lanes.clone(), totals, 1, result);
-        widen_result(&self.geometry, lanes.clone(), result, totals);
-        let mut outputs = moments.iter().chain([&*weights, &*totals]);
-        let index = outputs.find_map(|values| values.iter().position(|value| !value.is_finite()));
-        index.map_or(Ok(()), |index| Err(InvalidLane(lanes.start + index as u64)))
-    }
-}
-
-/// Returns whether `lane` is outside `ranges`, and how many lanes from it on are treated alike.
-fn find_span(ranges: &[Range<u64>], lane: u64) -> (bool, u64) {
-    match ranges.get(ranges.partition_point(|range| range.end <= lane)) {
-        Some(range) if range.start <= lane => (false, range.end - lane),
-        Some(range) => (true, range.start - lane),
-        None => (true, u64::MAX),
     }
 }
 

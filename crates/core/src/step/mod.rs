@@ -2,7 +2,7 @@
 //!
 //! In a round with a step, the last pass yields totals like any other checkpoint. Once they are accepted, each slice's
 //! owner computes the outputs, they are copied, and one more acceptance commits them together. A rollback is a round
-//! without sites whose step copies its base.
+//! without sites whose step copies its base. A step without an optimizer and a base yields the mean, rounded and unrounded.
 //!
 //! Invariant: the outputs' names cover every input, so equal keys mean equal bytes here too.
 
@@ -19,12 +19,13 @@ use serde::{Deserialize, Serialize};
 use crate::digest::Digest;
 use crate::geometry::RoundKind;
 use crate::ids::{RoundId, SliceIndex};
+use crate::layout::ResultRounding;
 use crate::sum_name::{SumKey, SumKind, SumName};
 
 /// It is fixed when the round opens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
-    /// `None` in a rollback.
+    /// `None` in a rollback and in a mean.
     pub optimizer: Option<Optimizer>,
     /// The lanes of the tensors that match `unstepped_globs`, in ascending order.
     pub unstepped_lanes: Vec<Range<u64>>,
@@ -46,6 +47,12 @@ pub struct Step {
     /// Set from feature version 5 on, if the round accepts stale deltas of running statistics.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub running_statistics: Option<RunningStatistics>,
+    /// Set if the result is rounded. `output_kinds` then ends with `Unrounded`. Needs feature version 7.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rounding: Option<Arc<ResultRounding>>,
+    /// The `rounding` of the base round.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_rounding: Option<Arc<ResultRounding>>,
     /// Covers the fields above.
     input_hash: Digest,
 }
@@ -73,7 +80,7 @@ pub struct ImportedSum {
 }
 
 impl Step {
-    /// The step reads those of `base_names` whose kind it also writes.
+    /// The step reads those of `base_names` whose kind it also writes, and any unrounded result.
     pub fn new(
         optimizer: Option<Optimizer>,
         unstepped_lanes: Vec<Range<u64>>,
@@ -81,7 +88,8 @@ impl Step {
         base_names: impl Iterator<Item = SumName>,
         output_kinds: Vec<SumKind>,
     ) -> Self {
-        let inputs: Vec<SumName> = base_names.filter(|name| output_kinds.contains(&name.kind)).collect();
+        let inputs: Vec<SumName> =
+            base_names.filter(|name| name.kind.is_result() || output_kinds.contains(&name.kind)).collect();
         let mut words: Vec<u64> = optimizer.iter().flat_map(Optimizer::encode_words).map(u64::from).collect();
         words.extend(unstepped_lanes.iter().flat_map(|lanes| [lanes.start, lanes.end]));
         let hash = Digest::hash_parts(&[&words.iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<u8>>()]);
@@ -98,8 +106,25 @@ impl Step {
             variance_lanes: Vec::new(),
             is_gradient_base_rounded: false,
             running_statistics: None,
+            rounding: None,
+            base_rounding: None,
             input_hash,
         }
+    }
+
+    pub(crate) fn from_mean() -> Self {
+        Self::new(None, Vec::new(), RoundKind::Average, std::iter::empty(), vec![SumKind::Final])
+    }
+
+    pub fn is_rollback(&self) -> bool {
+        self.optimizer.is_none() && !self.inputs.is_empty()
+    }
+
+    /// The model decides `rounding`, so the hash does not need its lanes.
+    pub(crate) fn round_result(&mut self, rounding: Arc<ResultRounding>) {
+        self.input_hash = Digest::hash_parts(&[&self.input_hash.0, b"bf16"]);
+        self.output_kinds.push(SumKind::Unrounded);
+        self.rounding = Some(rounding);
     }
 
     pub(crate) fn add_variance_lanes(&mut self, variance_lanes: Vec<Range<u64>>) {
@@ -117,7 +142,9 @@ impl Step {
     /// Returns the total length of its lists of lanes, which every aggregator receives.
     pub fn count_lane_ranges(&self) -> usize {
         let statistics_count = self.running_statistics.as_ref().map_or(0, |statistics| statistics.lanes.len());
-        self.unstepped_lanes.len() + self.variance_lanes.len() + statistics_count
+        let roundings = self.rounding.iter().chain(&self.base_rounding);
+        let rounding_count: usize = roundings.map(|rounding| rounding.statistic_lanes.len()).sum();
+        self.unstepped_lanes.len() + self.variance_lanes.len() + statistics_count + rounding_count
     }
 
     /// Returns the lanes that keep the base's values.

@@ -6,14 +6,12 @@ use std::time::Duration;
 use clap::{Args, ValueEnum};
 use shardfold_config::parse_duration;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::update_kind::UpdateDtype;
 
 use super::bound::Capacity;
 use super::local::{CoreList, LocalArguments, parse_core_list};
 use super::network::{Link, enter_private_network};
 use super::preset::PresetArguments;
 use super::workload::{NodeFaults, Workload, parse_fraction};
-use crate::commands::optimizer::build_variant_parser;
 use crate::deploy::LocalClusterOptions;
 
 /// The default cutoff is this long after the last ready time if some sites never offer.
@@ -74,9 +72,6 @@ pub struct RoundArguments {
     /// In a period, checksum the updates beforehand. This leaves out a real cost, where the sites' cores are too few
     #[arg(long, requires = "training_time")]
     pub untimed_checksum: bool,
-    /// Open rounds of deltas, which the sites round to this dtype
-    #[arg(long, value_name = "DTYPE", default_value = "f32", value_parser = build_variant_parser::<UpdateDtype>(&UpdateDtype::NAMES))]
-    pub update_dtype: UpdateDtype,
     /// Transfer without compression
     #[arg(long = "no-compression")]
     pub is_uncompressed: bool,

@@ -47,6 +47,7 @@ pub struct Driver<'a> {
     first_site: Client,
     pool: WorkerPool,
     generator: UpdateGenerator,
+    parameter_count: u64,
     result_bytes: u64,
     aggregators: Vec<NodeName>,
     capacity: Capacity,
@@ -76,7 +77,9 @@ impl<'a> Driver<'a> {
         let operator = (share.index == 0 || arguments.existing.verify).then(|| context.create_client()).transpose()?;
         let first_site = Client::new(&load_site_profile(&profile_directory, SiteId(share.index + 1))?)?;
         let vector = first_site.get_vector().await?;
-        let geometry = Geometry::new(&vector, RoundKind::Average);
+        let is_rounded = !arguments.workload.result_dtype.is_f32();
+        let rounding = is_rounded.then_some(first_site.get_layout().await?.build_result_rounding());
+        let geometry = Geometry::new(&vector, RoundKind::Average).round_result(rounding.as_ref());
         let nodes = first_site.get_directory().await?.0.into_iter();
         let aggregators: Vec<_> =
             nodes.filter(|node| node.role == NodeRole::Aggregator).map(|node| node.name).collect();
@@ -95,6 +98,7 @@ impl<'a> Driver<'a> {
                 &arguments.list_links(),
             )?,
             generator: UpdateGenerator::new(&vector.segments, arguments.workload.distribution),
+            parameter_count: geometry.lane_count,
             result_bytes: geometry.get_output_range(0..geometry.lane_count).end,
             aggregators,
             capacity: arguments.local.complete_capacity(arguments.capacity),
@@ -130,7 +134,8 @@ impl<'a> Driver<'a> {
             distribution: workload.distribution,
             is_checksum_timed: is_period && !self.arguments.rounds.untimed_checksum,
             is_uncompressed,
-            update_dtype: self.arguments.rounds.update_dtype,
+            update_dtype: self.arguments.workload.update_dtype,
+            result_dtype: self.arguments.workload.result_dtype,
             has_caches: self.arguments.local.cache_count > 0,
             kept_result_bytes: keeps_results.then_some(self.result_bytes),
         };
@@ -138,9 +143,7 @@ impl<'a> Driver<'a> {
         if is_period && round_index == 0 && share.index == 0 {
             // The sites start with the first model, and download the second.
             for seed in keeps_results.then_some(data_seed).into_iter().chain([!data_seed]) {
-                let (model, options) = (self.generator.build_update(seed, MODEL_SITE), SubmitOptions::default());
-                let receipt = self.show_phase("publishing", self.get_operator().publish(model, &options)).await?;
-                self.last_result = Some(receipt.round);
+                self.last_result = Some(self.show_phase("publishing", self.commit_model(seed)).await?);
             }
         }
         report.preparation_seconds = started_at.elapsed().as_secs_f64();
@@ -193,9 +196,31 @@ impl<'a> Driver<'a> {
         Ok(report)
     }
 
+    /// Commits the synthetic model of `seed` in the result dtype. A publish is never rounded, but the mean of one site is.
+    async fn commit_model(&self, seed: u64) -> Result<RoundId> {
+        let (model, result_dtype) =
+            (self.generator.build_update(seed, MODEL_SITE), self.arguments.workload.result_dtype);
+        if result_dtype.is_f32() {
+            return Ok(self.get_operator().publish(model, &SubmitOptions::default()).await?.round);
+        }
+        let round_options = RoundOptions {
+            sites: Some(vec![SiteId(1)]),
+            cutoff_ms: UNREACHED_TIME.as_millis() as u64,
+            deadline_ms: UNREACHED_TIME.as_millis() as u64,
+            min_sites: 1,
+            updates: Some(UpdateKind::Weights),
+            result_dtype,
+            is_optimizer_disabled: true,
+            ..Default::default()
+        };
+        let round = self.get_operator().open_round(round_options).await?.round;
+        let options = SubmitOptions { is_unchanged_allowed: true, ..Default::default() };
+        Ok(self.first_site.submit(round, model, &options).await?.round)
+    }
+
     /// Returns the size of an upload in the lower bounds, which count narrowing and not compression.
     fn count_upload_bytes(&self) -> u64 {
-        self.generator.count_upload_bytes(self.arguments.rounds.update_dtype)
+        self.generator.count_upload_bytes(self.arguments.workload.update_dtype)
     }
 
     /// Only share 0 may call this.
@@ -215,7 +240,7 @@ impl<'a> Driver<'a> {
         base: Option<RoundId>,
     ) -> Result<RoundView> {
         let max_staleness = base.map_or(0, |_| self.arguments.workload.max_staleness);
-        let update_dtype = self.arguments.rounds.update_dtype;
+        let update_dtype = self.arguments.workload.update_dtype;
         let is_delta = max_staleness > 0 || !update_dtype.is_f32();
         let options = RoundOptions {
             sites: Some((1..=site_count).map(SiteId).collect()),
@@ -226,6 +251,7 @@ impl<'a> Driver<'a> {
             pass_size: self.arguments.rounds.pass_size,
             updates: Some(if is_delta { UpdateKind::Deltas } else { UpdateKind::Weights }),
             update_dtype,
+            result_dtype: self.arguments.workload.result_dtype,
             max_staleness,
             is_optimizer_disabled: true,
             ..Default::default()
@@ -344,7 +370,7 @@ impl<'a> Driver<'a> {
         let period_seconds = commit_seconds + overruns.max().unwrap_or_default().as_secs_f64();
         let sizes = [self.count_upload_bytes(), self.result_bytes];
         let bound = self.capacity.compute_period_bound(plans, sizes, training_seconds, period.max_staleness);
-        let production_scale = self.arguments.preset.compute_production_scale(report.update_bytes, true);
+        let production_scale = self.arguments.preset.compute_production_scale(self.parameter_count, true);
         report.period = Some(PeriodReport {
             period_seconds,
             training_seconds,

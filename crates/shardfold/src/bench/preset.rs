@@ -5,7 +5,9 @@ use std::ffi::OsString;
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Args, Command, ValueEnum};
 
-/// The update sizes at which `production-rate` and a replica move the bytes of a production period.
+use super::local::Dtype;
+
+/// The float32 update sizes at which `production-rate` and a replica move the bytes of a production period.
 const FULL_RATE_UPDATE_BYTES: f64 = 1875e6;
 const FULL_SCALED_DOWN_UPDATE_BYTES: f64 = 480e6;
 /// `production-rate` runs at about a fifth of its full length unless `--update-size` is given.
@@ -42,13 +44,13 @@ enum Preset {
 
 impl PresetArguments {
     /// Returns production's period over that of the workload, if it is a reduction of production.
-    pub fn compute_production_scale(&self, update_bytes: u64, is_scaled_down: bool) -> Option<f64> {
+    pub fn compute_production_scale(&self, parameter_count: u64, is_scaled_down: bool) -> Option<f64> {
         let full_bytes = match self.workload? {
             Preset::ProductionRate => FULL_RATE_UPDATE_BYTES,
             Preset::ProductionFast | Preset::ProductionSlow if is_scaled_down => FULL_SCALED_DOWN_UPDATE_BYTES,
             _ => return None,
         };
-        Some(full_bytes / update_bytes as f64)
+        Some(full_bytes / (4 * parameter_count) as f64)
     }
 }
 
@@ -73,8 +75,9 @@ fn describe_site_faults(time_scale: f64) -> String {
 
 impl Preset {
     /// A replica has 16 of the 128 aggregators, divides the rates and the memory of each by 31.25, and runs 4 times
-    /// faster. Round trips stay, which keeps bandwidth x round trip in proportion to the memory.
-    fn build_definition(self, is_scaled_down: bool, has_faults: bool, update_bytes: Option<u64>) -> Definition {
+    /// faster. Round trips stay, which keeps bandwidth x round trip in proportion to the memory. `length` is the parameter
+    /// count of `production-rate` over its default.
+    fn build_definition(self, is_scaled_down: bool, has_faults: bool, length: f64) -> Definition {
         let describe_cluster = |update_size, count, rate, rest| {
             format!("update-size={update_size} aggregators={count} max-ingress={rate} max-egress={rate} {rest}")
         };
@@ -87,8 +90,6 @@ impl Preset {
         };
         let (sites, mut cluster, model, speedup) = match (self, is_scaled_down) {
             (Self::ProductionRate, _) => {
-                let length =
-                    update_bytes.unwrap_or(DEFAULT_RATE_UPDATE_BYTES) as f64 / DEFAULT_RATE_UPDATE_BYTES as f64;
                 let [disk_mb, timeout_ms] = [25e3 * length, 6e3 * length.max(1.0)].map(f64::ceil);
                 let rest = format!("memory-limit=8GB disk-limit={disk_mb}MB site-timeout={timeout_ms}ms");
                 let sites = "sites=1800 uplink=156Mbit/s uplink-spread=4 training-time=0s";
@@ -138,8 +139,13 @@ fn list_options(is_plan: bool, matches: &ArgMatches) -> Option<String> {
     let is_given = |id| matches.value_source(id) == Some(ValueSource::CommandLine);
     let workload = matches.get_one::<Preset>("workload")?;
     let update_bytes = matches.get_one::<u64>("update_size").copied().filter(|_| is_given("update_size"));
-    let Definition { sites, cluster, model, local } =
-        workload.build_definition(!is_plan || is_given("replica"), is_given("faults"), update_bytes);
+    let is_16_bit = matches!(matches.get_one::<Dtype>("dtype"), Some(Dtype::Bf16 | Dtype::F16));
+    let f32_bytes = update_bytes.unwrap_or(DEFAULT_RATE_UPDATE_BYTES) as f64 * if is_16_bit { 2.0 } else { 1.0 };
+    let Definition { sites, cluster, model, local } = workload.build_definition(
+        !is_plan || is_given("replica"),
+        is_given("faults"),
+        f32_bytes / DEFAULT_RATE_UPDATE_BYTES as f64,
+    );
     let sites = format!("{sites} values=weights");
     Some(match is_plan {
         true => format!("{sites} {cluster} {model}"),

@@ -12,7 +12,7 @@ use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::control::RoundSelector;
-use shardfold_core::update_kind::{UpdateDtype, UpdateKind};
+use shardfold_core::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
 use shardfold_simulator::workload::{SiteFault, SitePlan};
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 use tokio::time::Instant;
@@ -106,6 +106,7 @@ pub struct SyntheticSite {
     pub client: Client,
     is_uncompressed: bool,
     update_dtype: UpdateDtype,
+    result_dtype: ResultDtype,
     has_caches: bool,
     pub references: Option<References>,
     source: Arc<FaultySource>,
@@ -164,13 +165,14 @@ impl SyntheticSite {
         let progress: [Progress; 2] = Default::default();
         let (fault, round_end) = (Mutex::new(plan.fault), OnceLock::new());
         let source = Arc::new(FaultySource { source, progress: progress[0].clone(), fault, round_end });
-        let Preparation { is_uncompressed, update_dtype, has_caches, .. } = *preparation;
+        let Preparation { is_uncompressed, update_dtype, result_dtype, has_caches, .. } = *preparation;
         Self {
             plan,
             profile,
             client,
             is_uncompressed,
             update_dtype,
+            result_dtype,
             has_caches,
             references,
             source,
@@ -266,8 +268,9 @@ impl SyntheticSite {
     }
 
     async fn upload_update(self: &Arc<Self>, round: RoundId, period: Option<Period>) -> Result<()> {
-        // A site that is still downloading the base cannot code its upload against it.
-        let references = self.references.clone().filter(|_| period.is_some_and(|period| period.max_staleness == 0));
+        // A site that is still downloading the base cannot code its upload against it, nor can any against a rounded one.
+        let is_base_usable = self.result_dtype.is_f32() && period.is_some_and(|period| period.max_staleness == 0);
+        let references = self.references.clone().filter(|_| is_base_usable);
         let is_delta = !self.update_dtype.is_f32() || period.is_some_and(|period| period.max_staleness > 0);
         let [options, resumed_options] = (self.progress.clone()).map(|progress| SubmitOptions {
             is_uncompressed: self.is_uncompressed,

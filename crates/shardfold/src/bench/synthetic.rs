@@ -7,7 +7,7 @@ use shardfold_client::{RangeSource, Update};
 use shardfold_core::error::Result;
 use shardfold_core::ids::SiteId;
 use shardfold_core::layout::{LaneType, Segment};
-use shardfold_core::update_kind::UpdateDtype;
+use shardfold_core::update_kind::{ResultDtype, UpdateDtype};
 use shardfold_simulator::values::{Distribution, ValueGenerator};
 
 /// How many values are generated at a time.
@@ -28,6 +28,16 @@ impl UpdateGenerator {
             Some((*end, segment.lane_type))
         });
         Self { segment_ends: segment_ends.collect(), distribution }
+    }
+
+    /// Returns the generator whose F32 lanes are in `dtype`, like a result's.
+    pub fn round_lanes(&self, dtype: ResultDtype) -> Self {
+        let segments = self.segment_ends.iter().scan(0, |start, &(end, lane_type)| {
+            let lane_count = (end - std::mem::replace(start, end)) / lane_type.get_byte_width();
+            let is_rounded = (lane_type, dtype) == (LaneType::F32, ResultDtype::BF16);
+            Some(Segment { lane_type: if is_rounded { LaneType::BF16 } else { lane_type }, lane_count })
+        });
+        Self::new(&segments.collect::<Vec<_>>(), self.distribution)
     }
 
     pub fn get_update_bytes(&self) -> u64 {

@@ -19,7 +19,7 @@ use shardfold_client::{Client, Update};
 use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
-use shardfold_core::update_kind::UpdateDtype;
+use shardfold_core::update_kind::{ResultDtype, UpdateDtype};
 use shardfold_simulator::values::{Distribution, MODEL_SITE};
 use shardfold_simulator::workload::{SiteFault, SitePlan};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -76,6 +76,7 @@ pub struct Preparation {
     pub is_checksum_timed: bool,
     pub is_uncompressed: bool,
     pub update_dtype: UpdateDtype,
+    pub result_dtype: ResultDtype,
     pub has_caches: bool,
     /// The size of the result, if the sites keep it as a reference.
     pub kept_result_bytes: Option<u64>,
@@ -167,7 +168,7 @@ async fn prepare_sites(
             let source = generator.build_source(preparation.data_seed, plan.site);
             let previous = match last_references {
                 Some(references) => Update::Source(references.base),
-                None => generator.build_update(preparation.data_seed, MODEL_SITE),
+                None => generator.round_lanes(preparation.result_dtype).build_update(preparation.data_seed, MODEL_SITE),
             };
             let references = base.map(|base| References { previous, base });
             let site = SyntheticSite::new(plan, profile, client, source, &preparation, references);

@@ -12,8 +12,11 @@ use shardfold_config::{MAX_SITE_COUNT, parse_duration, parse_rate};
 use shardfold_core::arithmetic::MAX_WEIGHT;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::SiteId;
+use shardfold_core::update_kind::{ResultDtype, UpdateDtype};
 use shardfold_simulator::values::{Distribution, mix_seeds};
 use shardfold_simulator::workload::{NodeFault, SiteFault, SitePlan};
+
+use crate::commands::optimizer::build_variant_parser;
 
 /// `--round-trip-spread` gives this many round trips, because the sites of a process or a machine share one.
 const ROUND_TRIP_COUNT: u32 = 7;
@@ -79,6 +82,12 @@ pub struct Workload {
     /// and then train, and with 2 they do all three at once
     #[arg(long, value_name = "K", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=2))]
     pub max_staleness: u32,
+    /// Use rounds of deltas, which the sites round to this dtype
+    #[arg(long, value_name = "DTYPE", default_value = "f32", value_parser = build_variant_parser::<UpdateDtype>(&UpdateDtype::NAMES))]
+    pub update_dtype: UpdateDtype,
+    /// Round the results that the sites download to this dtype
+    #[arg(long, value_name = "DTYPE", default_value = "f32", value_parser = build_variant_parser::<ResultDtype>(&ResultDtype::NAMES))]
+    pub result_dtype: ResultDtype,
 }
 
 pub fn parse_fraction(text: &str) -> std::result::Result<f64, &'static str> {

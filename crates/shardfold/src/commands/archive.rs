@@ -11,6 +11,7 @@ use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::archive::{ArchiveChange, ArchiveDestination, ArchiveStatus};
 use shardfold_core::protocol::control::RoundSelector;
 use shardfold_core::protocol::view::RoundState;
+use shardfold_core::sum_name::{SumKind, SumName};
 use shardfold_transport::Backoff;
 
 use crate::context::Context;
@@ -68,7 +69,8 @@ pub async fn archive_rounds(arguments: ArchiveArguments, context: &Context) -> C
         archiver.start_archive(round, &started, status.latest_committed_round).await?;
         archiver.follow_rounds(round).await?;
     } else {
-        let result = archiver.client.find_result(round.map_or(RoundSelector::Latest, RoundSelector::Exactly)).await?;
+        let result =
+            archiver.client.find_archived_result(round.map_or(RoundSelector::Latest, RoundSelector::Exactly)).await?;
         if round.is_none() && archiver.client.skip_hidden_result(&result).await? {
             let message = format!(
                 "the latest round is hidden from sites, as a mean without its noise is; pass --round {} to archive it \
@@ -176,13 +178,15 @@ impl Archiver<'_> {
 
     /// Also records a hidden round, which it does not write, so that retention does not wait for that.
     async fn follow_round(&self, round: RoundId, destination: &ArchiveDestination) -> Result<()> {
-        let result = self.client.find_result(RoundSelector::Exactly(round)).await?;
+        let result = self.client.find_archived_result(RoundSelector::Exactly(round)).await?;
         if self.client.skip_hidden_result(&result).await? {
             self.print_skipped_round(round.0, ErrorCode::Unauthorized, "is hidden from sites");
         } else {
             self.archive_result(&result).await?;
         }
-        self.client.change_archive(destination, ArchiveChange::Record(result.download.name)).await
+        // The cluster knows a round by its served result, whose name differs from the unrounded one's only in the kind.
+        let name = SumName { kind: SumKind::Final, ..result.download.name };
+        self.client.change_archive(destination, ArchiveChange::Record(name)).await
     }
 
     fn print_skipped_round(&self, round: u64, reason: ErrorCode, cause: &str) {

@@ -7,7 +7,7 @@ use shardfold_core::error::Result;
 use shardfold_core::protocol::control::RoundOptions;
 use shardfold_core::protocol::optimizer_options::OptimizerOptions;
 use shardfold_core::step::OptimizerKind;
-use shardfold_core::update_kind::{UpdateDtype, UpdateKind};
+use shardfold_core::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
 
 pub(crate) fn build_variant_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
     names: &[&'static str],
@@ -28,6 +28,9 @@ pub struct OptimizerArguments {
     /// What sites round their float32 deltas to. They then send 0.50, 0.26 or 0.13 of the bytes [default: f32]
     #[arg(long, value_name = "DTYPE", value_parser = build_variant_parser::<UpdateDtype>(&UpdateDtype::NAMES))]
     update_dtype: Option<UpdateDtype>,
+    /// What the result's F32 tensors are rounded to for sites; `fetch --dtype f32` reads them unrounded [default: f32]
+    #[arg(long, value_name = "DTYPE", value_parser = build_variant_parser::<ResultDtype>(&ResultDtype::NAMES))]
+    result_dtype: Option<ResultDtype>,
     /// Also accept deltas that were trained from up to this many commits before the base [default: 0]
     #[arg(long, value_name = "K")]
     max_staleness: Option<u32>,
@@ -53,29 +56,18 @@ pub struct OptimizerArguments {
 
 impl OptimizerArguments {
     pub fn build_round_options(self) -> Result<RoundOptions> {
-        let Self {
-            optimizer,
-            updates,
-            update_dtype,
-            max_staleness,
-            learning_rate,
-            momentum,
-            beta1,
-            beta2,
-            epsilon,
-            no_step,
-        } = self;
         OptimizerOptions {
-            optimizer,
-            updates,
-            update_dtype,
-            max_staleness,
-            learning_rate,
-            momentum,
-            beta1,
-            beta2,
-            epsilon,
-            no_step,
+            optimizer: self.optimizer,
+            updates: self.updates,
+            update_dtype: self.update_dtype,
+            result_dtype: self.result_dtype,
+            max_staleness: self.max_staleness,
+            learning_rate: self.learning_rate,
+            momentum: self.momentum,
+            beta1: self.beta1,
+            beta2: self.beta2,
+            epsilon: self.epsilon,
+            no_step: self.no_step,
         }
         .build_round_options()
     }

@@ -34,6 +34,7 @@ pub fn format_round(view: &RoundView) -> String {
     lines.extend(view.base.map(|base| format!("  base      round {base}")));
     lines.extend(has_sites.then(|| format!("  updates   {}", format_updates(view.updates, view.max_staleness))));
     lines.extend((!view.update_dtype.is_f32()).then(|| format!("  dtype     {}", view.update_dtype)));
+    lines.extend((!view.result_dtype.is_f32()).then(|| format!("  result    {}", view.result_dtype)));
     lines.extend(view.optimizer.as_ref().map(|optimizer| format!("  optimizer {optimizer}")));
     for (label, sites) in [("invited", &view.invited), ("offered", &view.offered), ("accepted", &view.accepted)] {
         lines.extend(has_sites.then(|| format!("  {label:9} {}", format_sites(sites))));
@@ -134,7 +135,7 @@ pub fn format_stragglers(stragglers: &[Straggler]) -> Option<String> {
 pub fn format_schedule(schedule: Option<&Schedule>) -> String {
     let Some(Schedule { every_ms, options, is_base_latest }) = schedule else { return "Schedule: none".to_owned() };
     format!(
-        "Schedule: every {}, sites {}, cutoff {}{}, deadline {}, overtime {}, at least {} sites, {}{}{}",
+        "Schedule: every {}, sites {}, cutoff {}{}, deadline {}, overtime {}, at least {} sites, {}{}{}{}{}",
         format_millis(*every_ms),
         options.sites.as_deref().map_or_else(|| "all".to_owned(), format_sites),
         format_millis(options.cutoff_ms),
@@ -146,6 +147,8 @@ pub fn format_schedule(schedule: Option<&Schedule>) -> String {
         format_millis(options.get_max_overtime_ms()),
         options.min_sites,
         format_updates(options.get_update_kind(), options.max_staleness),
+        if options.update_dtype.is_f32() { String::new() } else { format!(", updates in {}", options.update_dtype) },
+        if options.result_dtype.is_f32() { String::new() } else { format!(", results in {}", options.result_dtype) },
         if *is_base_latest { ", based on the latest committed round" } else { "" },
         options.optimizer.as_ref().map(|optimizer| format!("; optimizer {optimizer}")).unwrap_or_default(),
     )

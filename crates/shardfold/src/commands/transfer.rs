@@ -12,6 +12,7 @@ use shardfold_core::arithmetic::MAX_WEIGHT;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::control::RoundSelector;
+use shardfold_core::protocol::view::ResultVersion;
 use shardfold_core::update_kind::UpdateKind;
 
 use super::optimizer::build_variant_parser;
@@ -118,6 +119,9 @@ pub struct FetchArguments {
     /// Wait until a round above this one is committed, and download the latest
     #[arg(long, value_name = "N")]
     after: Option<RoundId>,
+    /// Download the unrounded result of a round with --result-dtype bf16 [default: what sites train from]
+    #[arg(long, value_parser = ["f32"])]
+    dtype: Option<String>,
     /// Leave out the tensors that `model publish --freeze` made constant
     #[arg(long)]
     skip_frozen: bool,
@@ -264,7 +268,8 @@ fn print_receipt(receipt: &Receipt, wire_bytes: u64, subject: &str, context: &Co
 }
 
 pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> CommandResult {
-    let FetchArguments { output, round, after, skip_frozen, reference, cache, no_compression, transfer } = arguments;
+    let FetchArguments { output, round, after, dtype, skip_frozen, reference, cache, no_compression, transfer } =
+        arguments;
     let selector = round.map(RoundSelector::Exactly).or(after.map(RoundSelector::After));
     let client = context.create_client()?;
     let reference = reference.map(Update::Path);
@@ -272,7 +277,8 @@ pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> Comman
         client.check_reference(reference.as_ref()).await?;
         client.check_output(&output, skip_frozen).await?;
     }
-    let result = client.find_result_for_output(selector.unwrap_or(RoundSelector::Latest), &output).await?;
+    let version = if dtype.is_some() { ResultVersion::Unrounded } else { ResultVersion::Served };
+    let result = client.find_result_for_output(selector.unwrap_or(RoundSelector::Latest), version, &output).await?;
     let result = if skip_frozen { result.skip_frozen_tensors() } else { result };
     let options = FetchOptions {
         max_rate: transfer.max_rate,

@@ -28,7 +28,8 @@ impl Cluster {
     }
 
     pub(super) fn check_latest_round(&mut self) {
-        let request = Request::GetDownload { selector: RoundSelector::Latest, reader: 0 };
+        let request =
+            Request::GetDownload { selector: RoundSelector::Latest, reader: 0, version: Some(Default::default()) };
         let step = self.call_leader(&Identity::AUTHORITY, &request);
         let is_refused = matches!(step, Step::Respond(Response::Error(error)) if error.code.is_retryable());
         if !is_refused && !self.has_block_snapshots && !self.has_destroyed_log {

@@ -78,7 +78,11 @@ impl Cluster {
     }
 
     fn read_result(&mut self, round: RoundId) -> (Step, Vec<Digest>) {
-        let request = Request::GetDownload { selector: RoundSelector::Exactly(round), reader: 0 };
+        let request = Request::GetDownload {
+            selector: RoundSelector::Exactly(round),
+            reader: 0,
+            version: Some(Default::default()),
+        };
         let step = self.call_leader(&Identity::AUTHORITY, &request);
         let Step::Respond(Response::Download(download)) = step else { panic!("P1: GetDownload got {step:?}") };
         let slice_count = self.state.find_model(round).build_full_geometry(download.kind).slice_count;

@@ -242,7 +242,7 @@ impl Leader {
         let base = state.get_live_round().and_then(|round| round.base).filter(|base| cold.kept.contains(base.0));
         if cold.base.as_ref().map(|manifest| manifest.name.round) != base {
             // The state has the manifest of a step's base. Any other base is listed once it is read.
-            let is_step = state.get_live_round().is_some_and(|round| round.step.is_some());
+            let is_step = state.get_live_round().is_some_and(|round| round.get_step_base().is_some());
             let loaded = base.filter(|&base| is_step || state.history.is_in_memory(base));
             aggregators.is_inventory_changed |= loaded != base;
             cold.base = loaded.and_then(|base| state.load_manifest(base));

@@ -162,7 +162,7 @@ impl Generator {
             Request::WaitNextRound { after: round },
             Request::ListRoundsBefore { round },
             Request::GetReceipt { round, site: None },
-            Request::GetDownload { selector, reader: Default::default() },
+            Request::GetDownload { selector, reader: Default::default(), version: Some(Default::default()) },
             Request::ReleaseDownload { round, reader: Default::default(), report: Some(download) },
         ];
         self.choose(&requests)

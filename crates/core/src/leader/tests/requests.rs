@@ -30,7 +30,10 @@ fn refuse_requests_of_other_roles() {
         (&site, report.clone()),
         (&aggregator, report),
         (&aggregator, poll),
-        (&aggregator, Request::GetDownload { selector: RoundSelector::Latest, reader: 0 }),
+        (
+            &aggregator,
+            Request::GetDownload { selector: RoundSelector::Latest, reader: 0, version: Some(Default::default()) },
+        ),
         (&Identity::FIRST_OPERATOR, build_offer_request(&harness)),
         (&get_site_identity(99), Request::ListRounds),
     ];
@@ -81,9 +84,10 @@ fn show_a_site_only_its_own_id() {
     let identity = get_site_identity(2);
     let Response::Round(view) = harness.call(&identity, Request::GetRound { round: RoundId(1) }) else { panic!() };
     assert_eq!([view.invited, view.offered, view.accepted], [[SiteId(2)]; 3]);
-    let Response::Download(download) =
-        harness.call(&identity, Request::GetDownload { selector: RoundSelector::Latest, reader: 0 })
-    else {
+    let Response::Download(download) = harness.call(
+        &identity,
+        Request::GetDownload { selector: RoundSelector::Latest, reader: 0, version: Some(Default::default()) },
+    ) else {
         panic!()
     };
     assert_eq!(download.accepted, []);

@@ -135,7 +135,10 @@ fn keep_old_round_until_every_reader_of_a_site_releases_it() {
     harness.fixture.commit(Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(1)) });
     harness.run_round();
     for reader in [0, 1] {
-        harness.call(&identity, Request::GetDownload { selector: RoundSelector::Latest, reader });
+        harness.call(
+            &identity,
+            Request::GetDownload { selector: RoundSelector::Latest, reader, version: Some(Default::default()) },
+        );
     }
     harness.run_round();
     for (reader, kept_count) in [(0, 2), (1, 1)] {
@@ -151,7 +154,10 @@ fn keep_old_round_while_a_reader_pins_it() {
     harness.fixture.commit(Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(1)) });
     for site in [1, 2] {
         harness.run_round();
-        harness.call(&get_site_identity(site), Request::GetDownload { selector: RoundSelector::Latest, reader: 0 });
+        harness.call(
+            &get_site_identity(site),
+            Request::GetDownload { selector: RoundSelector::Latest, reader: 0, version: Some(Default::default()) },
+        );
     }
     harness.run_round();
     assert_eq!(harness.fixture.state.list_hot_results().len(), 3);
@@ -159,7 +165,11 @@ fn keep_old_round_while_a_reader_pins_it() {
     harness.run_for(REPORT_INTERVAL_MS);
     assert_eq!(harness.fixture.state.list_hot_results().len(), 2);
     harness.run_for(READER_PIN_MS);
-    let request = Request::GetDownload { selector: RoundSelector::Exactly(RoundId(1)), reader: 0 };
+    let request = Request::GetDownload {
+        selector: RoundSelector::Exactly(RoundId(1)),
+        reader: 0,
+        version: Some(Default::default()),
+    };
     assert_eq!(harness.get_error_code(&Identity::FIRST_OPERATOR, request), Some(ErrorCode::Expired));
 }
 
@@ -169,7 +179,10 @@ fn delete_only_the_oldest_pinned_round_when_the_schedule_needs_its_space() {
     harness.fixture.state.settings.keep_rounds = Some(1);
     for reader in 0..3 {
         harness.run_round();
-        harness.call(&get_site_identity(1), Request::GetDownload { selector: RoundSelector::Latest, reader });
+        harness.call(
+            &get_site_identity(1),
+            Request::GetDownload { selector: RoundSelector::Latest, reader, version: Some(Default::default()) },
+        );
     }
     harness.scripts.iter_mut().for_each(|script| script.resources.disk_available_bytes = 0);
     harness.run_for(1000);

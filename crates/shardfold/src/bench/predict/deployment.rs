@@ -19,6 +19,8 @@ pub const COSTS: Costs = Costs {
 /// CPU-seconds to decompress a payload byte, and to serve a wire byte.
 const DECODED_BYTE_COST: f64 = 0.3e-9;
 const SERVED_BYTE_COST: f64 = 0.7e-9;
+/// The part of a received byte's CPU time that a narrow update saves on the wire, less its decoding.
+const WIRE_COST_FRACTION: f64 = 0.3;
 /// Downloads compete with uploads, and get at most this fraction of the cores.
 const MAX_DOWNLOAD_CORE_FRACTION: f64 = 0.5;
 /// The fraction of a result that a site with a cache still downloads from the aggregators.
@@ -43,8 +45,11 @@ pub struct Deployment {
     /// Its rates count wire bytes.
     pub scenario: Scenario,
     pub memory_limit: u64,
-    /// Wire bytes over payload bytes.
+    /// The bytes of an update in its `UpdateDtype`, over its payload bytes.
+    pub narrow_fraction: f64,
+    /// Wire bytes over the bytes in the `UpdateDtype`.
     pub upload_wire_fraction: f64,
+    /// Wire bytes over the payload bytes of an update.
     pub download_wire_fraction: f64,
     pub cache_count: u32,
     pub training_seconds: f64,
@@ -127,6 +132,9 @@ impl Deployment {
 
     /// Compression backs off to the fraction of the blocks at which the cores and the link limit alike.
     fn compress_uploads(&self, mut scenario: Scenario) -> Scenario {
+        let uplinks = scenario.sites.iter_mut().flat_map(|site| &mut site.uplink);
+        scale_values(uplinks.chain(&mut scenario.hardware.ingress_rates), self.narrow_fraction.recip());
+        scenario.hardware.costs.received_byte *= 1.0 - WIRE_COST_FRACTION * (1.0 - self.narrow_fraction);
         let (hardware, saving) = (&mut scenario.hardware, (1.0 - self.upload_wire_fraction).max(0.0));
         let total_uplink: f64 = scenario.sites.iter().map(|site| site.uplink.unwrap_or(u64::MAX) as f64).sum();
         let median_rate = hardware.ingress_rates[hardware.ingress_rates.len() / 2] as f64;

@@ -17,7 +17,9 @@ use shardfold_config::{format_duration, format_size, parse_duration, parse_rate,
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::fold::Limits;
 use shardfold_core::geometry::VectorSpec;
+use shardfold_core::layout::LaneType;
 use shardfold_core::model::choose_slice_count;
+use shardfold_core::update_kind::UpdateDtype;
 use shardfold_simulator::predict::{Costs, Hardware, Prediction, Scenario, count_simulated_blocks};
 use shardfold_simulator::values::{Distribution, MODEL_SITE};
 
@@ -162,6 +164,12 @@ impl PlanArguments {
         rates.collect()
     }
 
+    /// Returns the sizes of an upload and a download in their dtypes, without compression.
+    fn count_wire_bytes(&self) -> [u64; 2] {
+        let upload_bytes = self.sites.update_dtype.count_encoded_bytes(self.update_size as usize) as u64;
+        [upload_bytes, if self.sites.result_dtype.is_f32() { self.update_size } else { self.update_size / 2 }]
+    }
+
     fn build_scenario(&self) -> Result<Scenario> {
         self.sites.check_fault_counts()?;
         let link_rate = self.aggregator.max_ingress;
@@ -224,14 +232,27 @@ impl PlanArguments {
             )));
         }
         let lane_type = scenario.vector.segments[0].lane_type;
-        let get_wire_fraction = |distribution, site| {
+        let Workload { update_dtype, result_dtype, .. } = self.sites;
+        if lane_type != LaneType::F32 && !(update_dtype.is_f32() && result_dtype.is_f32()) {
+            return Err(build_argument_error("--update-dtype and --result-dtype round only a model of --dtype f32"));
+        }
+        let get_wire_fraction = |lane_type, distribution, site| {
             if self.is_uncompressed { 1.0 } else { measure_wire_fraction(lane_type, distribution, site) }
         };
+        let [narrow_fraction, result_fraction] =
+            self.count_wire_bytes().map(|size| size as f64 / self.update_size as f64);
+        let upload_wire_fraction = match update_dtype {
+            UpdateDtype::F32 => get_wire_fraction(lane_type, scenario.distribution, scenario.sites[0].site),
+            UpdateDtype::BF16 => get_wire_fraction(LaneType::BF16, Distribution::Deltas, scenario.sites[0].site),
+            UpdateDtype::Mxfp8 | UpdateDtype::Mxfp4 => 1.0,
+        };
+        let result_type = if result_dtype.is_f32() { lane_type } else { LaneType::BF16 };
         Ok(Deployment {
             memory_limit: self.aggregator.get_memory_limit(),
-            upload_wire_fraction: get_wire_fraction(scenario.distribution, scenario.sites[0].site),
+            narrow_fraction,
+            upload_wire_fraction,
             // A mean of any updates has no trailing zero bits, and so compresses as weights do.
-            download_wire_fraction: get_wire_fraction(Distribution::Weights, MODEL_SITE),
+            download_wire_fraction: result_fraction * get_wire_fraction(result_type, Distribution::Weights, MODEL_SITE),
             cache_count: self.cache_count,
             training_seconds: self.training_time.as_secs_f64(),
             max_staleness: self.sites.max_staleness,
@@ -244,8 +265,9 @@ impl PlanArguments {
 
     /// Returns the round and the cause of its time above `bound_seconds`, or else the resource that sets that bound.
     fn explain_round(&self, deployment: &Deployment, bound_seconds: f64) -> (Prediction, &'static str) {
-        let size = self.update_size;
-        let uplink_seconds = Capacity::default().compute_round_bound(&deployment.scenario.sites, size, size);
+        let [upload_bytes, result_bytes] = self.count_wire_bytes();
+        let uplink_seconds =
+            Capacity::default().compute_round_bound(&deployment.scenario.sites, upload_bytes, result_bytes);
         let resource = if uplink_seconds >= Some(bound_seconds) { "site uplinks" } else { "aggregator ingress" };
         let (round, cause) =
             predict_bottleneck(deployment, bound_seconds * deployment.upload_wire_fraction * NEAR_BOUND_RATIO);
@@ -253,15 +275,15 @@ impl PlanArguments {
     }
 
     fn build_forecast(&self, deployment: &mut Deployment, output: Output) -> Forecast {
-        let (Scenario { sites, hardware, .. }, size) = (&deployment.scenario, self.update_size);
+        let (Scenario { sites, hardware, .. }, sizes) = (&deployment.scenario, self.count_wire_bytes());
         let capacity = Capacity {
             total_ingress: Some(add_rates(&hardware.ingress_rates)),
             total_egress: (self.cache_count == 0).then_some(hardware.total_egress),
             total_disk_rate: Some(self.disk_rate.saturating_mul(self.aggregator_count.into())),
         };
         let [lower_bound_seconds, period_lower_bound_seconds] = [
-            capacity.compute_round_bound(sites, size, size),
-            capacity.compute_period_bound(sites, [size; 2], deployment.training_seconds, deployment.max_staleness),
+            capacity.compute_round_bound(sites, sizes[0], sizes[1]),
+            capacity.compute_period_bound(sites, sizes, deployment.training_seconds, deployment.max_staleness),
         ]
         .map(|bound| bound.expect("the rates are known"));
         deployment.scenario.max_seconds += lower_bound_seconds.max(period_lower_bound_seconds) * MAX_BOUND_RATIO;
@@ -286,7 +308,8 @@ impl PlanArguments {
     }
 
     fn compute_production_scale(&self) -> Option<f64> {
-        self.preset.compute_production_scale(self.update_size, self.replica)
+        let parameter_count = build_flat_layout(self.dtype, self.update_size).ok()?.tensors[0].get_lane_count();
+        self.preset.compute_production_scale(parameter_count, self.replica)
     }
 
     fn get_period(&self) -> Duration {
