@@ -4,7 +4,7 @@
 when it was already late, and a site that restarted during each probe was never dropped. The old code is `leader/leases` at 76d00dd.
 
 **Choice.** Bound the cost of not knowing. Any site is dropped after its allowance plus an overtime, and a comparison with the median site only
-decides whether to drop it earlier.
+decides whether to drop it earlier. [One rule for slow sites](slow-sites.md) has since replaced that comparison.
 
 | Where the clock is kept | Result |
 |---|---|
@@ -109,27 +109,3 @@ which hid the congestion: behind one ingress of 0.6 Mbit/s, 4 of 15 sites were d
 | A copy's timeout from estimated rates, and the count of timeouts | Aggregators report their copied bytes |
 | The leader's own ingress average | The lease table's rate. The rate below which it gives no estimate was restored, because a trickle then gave absurd ones |
 | The publishing interval by aggregators, the lifetime of download plans, the limits on expiries and explanations, the default window, the step of logged extensions, the least upload sample | Each now follows an existing interval or limit. Not measured singly |
-
-## One rule for slow sites: a design that is not built
-
-Nothing here is measured. The comparison with the median tries to assign blame, which arrivals cannot ([progress-leases.md](progress-leases.md#probes)), so each
-fix leaves a counterexample (K9, N114, N185, N186). The alternative assigns none, and bounds the damage of a wrong drop instead.
-
-1. A site's **required rate** at an owner is its bytes, resends included, over its allowance. Its **lag** there is its clock minus the time that its delivered bytes take at that rate.
-2. A site is **behind** once its lag exceeds the site timeout plus the round's outages, at most owners that wait for it.
-3. Sites that are behind are dropped as `dropped_slow`, largest lag first, with both rates in the message. The **budget** is 5% of the round's offers, and at least one site.
-   It is counted from the logged refusals, so a new leader keeps it.
-4. While more sites are behind than the budget has left, none is dropped early: a common cause is then likelier, and dropping some would not save the deadline.
-   All have the overtime, and end as `dropped_overtime`.
-
-This deletes both median costs, `shared_time`, `has_lagged`, `is_link_suspect` and the prompt pongs, `is_slow` and `is_confirmed_slow`, the provisional violations and
-the shortened pause. `SiteWait` already has `wait_ms`, `sent_bytes`, `remaining_bytes` and `resend_fraction`, so 0.6.0 aggregators report enough.
-
-| Open question | Why it matters |
-|---|---|
-| A site that starts slowly and would catch up, as when its uplink is shared with its download | The lag alone drops it early. Requiring its recent rate to be below the required one too would keep it |
-| The allowance is not all the site's | Sites that send in turn can each stay at the required rate, and together miss the deadline. Only the overtime bounds that, as today |
-| Slowed links of the cluster with few sites left | They fit in the budget and are dropped. That becomes the documented rule instead of K9, so the simulator's check of availability must permit it |
-| Small rounds | Two slow sites of 8 exceed a budget of one and cost the overtime, where today both are dropped. A least budget of 2, or a quarter of a small round, keeps that |
-| A report lists only 8 of the slowest senders | Counting the sites that are behind needs a count in `LeaseReport`, and the list must be sorted by this lag |
-| Moves for speed use `is_slow` to find saturated aggregators | "Behind" can replace it, but is rarer under a distant deadline |

@@ -59,7 +59,9 @@ def test_equal_times_require_all_bytes_by_the_cutoff(start_cluster, workload, de
         sleep_until(deadline_at_ms + 3000)
         slow.send_signal(signal.SIGCONT)
     error = slow.wait_for_exit().expect_error(EXIT_REFUSED)
-    assert error["error"] in ("dropped_slow", "dropped_silent")
+    assert error["error"] in (
+        ("dropped_overtime", "dropped_silent") if delay == "pause" else ("dropped_slow",)
+    )
     workload.check_commit(cluster, round_number, submits)
 
 

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from tests.support.command import Process
+from tests.support.command import EXIT_REFUSED, Process
 from tests.support.connections import get_node_address
 from tests.support.polling import poll_until
 from tests.support.storm import read_coordinator_logs
@@ -44,7 +44,7 @@ def submit_last_site_after_slowdown(cluster, workload, slow_down, max_overtime="
     for port in list_aggregator_ports(cluster):
         slow_down(port)
     if time.monotonic() > opened_at + 6:
-        pytest.skip("the other sites took over 6 s, so the last would be late or not 4 times slower")
+        pytest.skip("the other sites took over 6 s, so the last could be late")
     return workload.start_submit(cluster, last_site, round_number).wait_for_exit()
 
 
@@ -58,6 +58,30 @@ def test_last_site_has_the_overtime_when_the_aggregator_links_slow_down(start_cl
         cluster, workload, lambda port: cluster.network.limit_ingress([port], 1.5)
     )
     result.expect_success()
+
+
+def test_last_site_has_the_overtime_when_the_aggregator_links_slow_down_without_a_queue(
+    start_cluster, tmp_path
+):
+    workload = Workload(tmp_path / "updates", [1, 2, 3, 4], element_count=6_000_037)
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    cluster.network.set_mtu(1500)
+    result = submit_last_site_after_slowdown(
+        cluster, workload, lambda port: cluster.network.police_ingress(port, 1.5)
+    )
+    result.expect_success()
+
+
+def test_lone_site_is_not_blamed_for_slowed_aggregator_links_without_overtime(start_cluster, tmp_path):
+    workload = Workload(tmp_path / "updates", [1, 2, 3], element_count=6_000_037)
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    for port in list_aggregator_ports(cluster):
+        cluster.network.limit_ingress([port], None)
+    result = submit_last_site_after_slowdown(
+        cluster, workload, lambda port: cluster.network.limit_ingress([port], 1.5), max_overtime=None
+    )
+    error = result.expect_error(EXIT_REFUSED)
+    assert error["error"] == "dropped_overtime", error
 
 
 def fill_uplink_queue(cluster, request, queue_seconds):

@@ -1,4 +1,4 @@
-"""A slow link of the cluster drops no site within the overtime, and a site's own drops only that site."""
+"""A few sites that are below their required rates are dropped early, and all others have the overtime."""
 
 import re
 import signal
@@ -22,6 +22,11 @@ def limit_ingress(cluster, nodes, megabits):
 
 def read_coordinator_logs(cluster):
     return "".join(path.read_text() for path in cluster.directory.glob("nodes/coordinator-*/log"))
+
+
+def list_drop_reasons(max_overtime):
+    """Without an overtime, the allowance can end before a site is a site timeout behind."""
+    return ["dropped_slow"] if max_overtime else ["dropped_slow", "dropped_overtime"]
 
 
 @pytest.mark.parametrize("slow_count", [1, 4])
@@ -51,6 +56,42 @@ def test_site_that_sends_alone_over_slow_aggregator_links_has_its_allowance(
         submits[site].wait_for_bytes_sent(workload.update_bytes)
     limit_ingress(cluster, cluster.list_nodes("aggregator"), 1.5)
     cluster.network.limit_uplink(f"site-{last_site}", None)
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_site_that_has_paused_once_has_the_overtime_when_an_aggregator_link_slows_down(
+    start_cluster, tmp_path
+):
+    """The rest of its share takes that link about 25 s, against a deadline of 8 s."""
+    workload = Workload(tmp_path / "updates", range(1, 9), element_count=4_000_037)
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    limit_ingress(cluster, ["aggregator-0"], None)
+    round_number = cluster.open_round(cutoff="8s", deadline="8s", max_overtime="5m")
+    submits = workload.start_submits(cluster, round_number, workload.sites[1:])
+    submits[1] = workload.start_submit(cluster, 1, round_number, max_rate=workload.get_rate(1))
+    submits[1].wait_for_bytes_sent(1)
+    submits[1].send_signal(signal.SIGSTOP)
+    time.sleep(4)
+    limit_ingress(cluster, ["aggregator-0"], 1.2)
+    submits[1].send_signal(signal.SIGCONT)
+    workload.check_commit(cluster, round_number, submits)
+
+
+def test_several_last_sites_have_the_overtime_when_the_aggregator_links_slow_down(start_cluster, tmp_path):
+    """Five sites have sent, and stay connected. The others need over 25 s, against a deadline of 15 s."""
+    workload = Workload(tmp_path / "updates", range(1, 9), element_count=4_000_037)
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    aggregators = cluster.list_nodes("aggregator")
+    limit_ingress(cluster, aggregators, None)
+    opened_at = time.monotonic()
+    round_number = cluster.open_round(cutoff="15s", deadline="15s", max_overtime="5m")
+    submits = workload.start_submits(cluster, round_number, workload.sites[:5])
+    for submit in submits.values():
+        submit.wait_for_bytes_sent(workload.update_bytes)
+    limit_ingress(cluster, aggregators, 3)
+    if time.monotonic() > opened_at + 10:
+        pytest.skip("the first sites took over 10 s, so the others could be late")
+    submits |= workload.start_submits(cluster, round_number, workload.sites[5:])
     workload.check_commit(cluster, round_number, submits)
 
 
@@ -105,18 +146,20 @@ def test_sites_with_slow_uplinks_are_dropped(start_cluster, workload):
     slow_sites = [2, 5]
     for site in slow_sites:
         cluster.network.limit_uplink(f"site-{site}", 3)
-    round_number = cluster.open_round(cutoff="8s", deadline="8s")
+    round_number = cluster.open_round(cutoff="8s", deadline="8s", max_overtime="5m")
     submits = workload.start_submits(cluster, round_number)
     for site in slow_sites:
-        assert submits.pop(site).wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_slow"
+        error = submits.pop(site).wait_for_exit().expect_error(EXIT_REFUSED)
+        assert error["error"] == "dropped_slow"
+        assert re.search(
+            r"arrived at \d{3} KB/s .* allowance of .* required [\d.]+ MB/s", error["message"]
+        ), error
     workload.check_commit(cluster, round_number, submits)
 
 
 @pytest.mark.parametrize("spool_policy", ["adaptive", "none"])
 @pytest.mark.parametrize("max_overtime", [None, "5m"])
-def test_sites_that_share_a_slow_uplink_are_dropped_as_slow(
-    start_cluster, workload, spool_policy, max_overtime
-):
+def test_sites_that_share_a_slow_uplink_are_dropped(start_cluster, workload, spool_policy, max_overtime):
     cluster = start_cluster(
         workload.model_path, workload.sites, isolated=True, site_timeout="10s", spool_policy=spool_policy
     )
@@ -126,7 +169,7 @@ def test_sites_that_share_a_slow_uplink_are_dropped_as_slow(
     submits = workload.start_submits(cluster, round_number)
     for site in slow_sites:
         error = submits.pop(site).wait_for_exit().expect_error(EXIT_REFUSED)
-        assert error["error"] == "dropped_slow", error
+        assert error["error"] in list_drop_reasons(max_overtime), error
     workload.check_commit(cluster, round_number, submits)
 
 
@@ -150,7 +193,7 @@ def test_sites_behind_one_congested_uplink_are_not_dropped(start_cluster, tmp_pa
     workload.check_commit(cluster, round_number, submits)
 
 
-def test_unequally_slow_sites_without_a_spool_are_dropped_soon_after_the_deadline(start_cluster, workload):
+def test_unequally_slow_sites_without_a_spool_are_dropped_in_turn(start_cluster, workload):
     """In one pass, each site sends only as fast as the slowest, so they show their rates in turn."""
     cluster = start_cluster(
         workload.model_path,
@@ -160,7 +203,7 @@ def test_unequally_slow_sites_without_a_spool_are_dropped_soon_after_the_deadlin
         spool_policy="none",
         aggregators=2,
     )
-    megabits = {2: 0.25, 3: 1, 5: 2, 7: 4}
+    megabits = {2: 0.25, 5: 2}
     for site, rate in megabits.items():
         cluster.network.limit_uplink(f"site-{site}", rate)
     round_number = cluster.open_round(cutoff="12s", deadline="12s", max_overtime="5m")
@@ -180,12 +223,12 @@ def test_congested_aggregator_links_move_no_slice(start_cluster, tmp_path):
     assert not re.findall(r".*(?:moving slices|is excluded).*", read_coordinator_logs(cluster))
 
 
-def test_slow_uplink_of_the_only_uploading_site_is_found(start_cluster, workload):
+def test_only_uploading_site_is_dropped_at_a_deadline_without_overtime(start_cluster, workload):
     cluster = start_cluster(workload.model_path, [1, 2, 3], isolated=True, site_timeout="10s")
     cluster.network.limit_uplink("site-3", 3)
     round_number = cluster.open_round(cutoff="8s", deadline="8s", pass_size=1)
     submits = workload.start_submits(cluster, round_number, [1, 2, 3])
-    assert submits.pop(3).wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_slow"
+    assert submits.pop(3).wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_overtime"
     workload.check_commit(cluster, round_number, submits)
 
 
@@ -207,8 +250,9 @@ def test_restarting_site_is_dropped_across_a_change_of_leader(start_cluster, wor
             cluster.kill_nodes(cluster.get_leader())
         time.sleep(4)
         restarting = workload.start_submit(cluster, 1, round_number)
-    assert [refusal["reason"] for refusal in cluster.show_round(round_number)["refused"]] == ["dropped_slow"]
-    assert restarting.wait_for_exit().expect_error(EXIT_REFUSED)["error"] == "dropped_slow"
+    [reason] = [refusal["reason"] for refusal in cluster.show_round(round_number)["refused"]]
+    assert reason in list_drop_reasons(max_overtime)
+    assert restarting.wait_for_exit().expect_error(EXIT_REFUSED)["error"] == reason
     workload.check_commit(cluster, round_number, submits)
 
 

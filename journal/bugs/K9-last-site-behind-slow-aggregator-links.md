@@ -1,5 +1,8 @@
 # K9: the last site is dropped as slow when the aggregators' links slow down
 
+**Closed** by [one rule for slow sites](../slow-sites.md). A round of fewer than 5 sites keeps its last site, also behind a policer
+(`test_last_site_has_the_overtime_when_the_aggregator_links_slow_down_without_a_queue`). A larger round can lose 5% of its sites or 2, which is now the documented rule. The rest describes the earlier rule.
+
 **Found by** a review of the documented limits, by a model.
 
 **Symptom.** If the aggregators' links slowed down when one or two sites remained, those got `dropped_slow` before the overtime ended. A simulator seed with ten times
@@ -18,7 +21,7 @@ probe that falls short gives a slow site the whole overtime.
 **Rejected.** Counting a delay as the site's own only if others were faster at the same time. Slow sites download last and so offer last, and would cost most rounds their overtime.
 
 **Test.** tests/test_link_queues.py, `test_last_site_has_the_overtime_when_the_aggregator_links_slow_down`, and `give_the_last_sites_the_overtime_while_the_other_sites_pongs_are_queued`.
-The expected failure for a policer is in tests/known_issues/test_slow_links.py.
+
 
 **Cost.** A field in the reports. A slow site gets the overtime if it begins to send only after all others are accepted.
 

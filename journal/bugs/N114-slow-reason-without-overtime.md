@@ -1,6 +1,9 @@
 # N114: without overtime, a site behind slowed aggregator links gets the reason `dropped_slow`
 
-**Fixed in part. Found by** simulator seed 16923, and then repeated on real processes.
+**Closed** by [one rule for slow sites](../slow-sites.md). The end of the overtime now gives `dropped_overtime`
+(`test_lone_site_is_not_blamed_for_slowed_aggregator_links_without_overtime`). The rest describes the earlier rule.
+
+**Found by** simulator seed 16923, and then repeated on real processes.
 
 **Symptom.** The cutoff equals the deadline, so the round has no overtime. All aggregators' links became ten times slower, and the last site, which has the fastest uplink rate,
 got `dropped_slow`. Its clock had passed its allowance, so the drop is right. The reason should be `dropped_overtime`, which does not blame the site.
@@ -14,7 +17,7 @@ got `dropped_slow`. Its clock had passed its allowance, so the drop is right. Th
 
 **Failed attempt.** With `is_confirmed_slow` alone the seed passed, and `test_slow_uplink_of_the_only_uploading_site_is_found` failed: a site on 3 Mbit/s got `dropped_overtime`.
 
-**Tests.** `blame_the_last_site_without_overtime_unless_the_other_sites_pongs_are_queued`. The expected failure is in tests/known_issues/test_slow_links.py. It replaces
+**Tests.** `blame_the_last_site_without_overtime_unless_the_other_sites_pongs_are_queued`. The expected failure is in the known issues. It replaces
 the seed's test, which any change to the simulator's event order could make pass without a fix.
 
 **Cost.** None.

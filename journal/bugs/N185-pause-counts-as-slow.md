@@ -1,4 +1,7 @@
-# N185: one pause cost a site its overtime (open)
+# N185: one pause cost a site its overtime
+
+**Closed** by [one rule for slow sites](../slow-sites.md). The longest pause is no lag, and no evidence outlasts the next report
+(`test_site_that_has_paused_once_has_the_overtime_when_an_aggregator_link_slows_down`). The rest describes the earlier rule.
 
 **Found by** the simulator's seeds 41971, 50841 and 59929, the only failures of 40,000 to 59,999 on 0.5.0, and then repeated on real processes.
 
@@ -11,5 +14,5 @@ Without the pause it was accepted.
 restarted every 2 s and sent 1 kB each time. At an aggregator that gets none of those bytes, its whole wait is one silence, while its heartbeats report progress. Such a site had the whole
 overtime, so the change was undone. `drop_a_site_that_reports_progress_while_no_aggregator_receives_from_it` fails with it. Leaving out at most one site timeout might fix both, and was not tried.
 
-**Tests.** The expected failures are `test_site_that_has_paused_once_has_the_overtime_when_an_aggregator_link_slows_down` in tests/known_issues/test_slow_links.py, and
+**Tests.** The expected failures are `test_site_that_has_paused_once_has_the_overtime_when_an_aggregator_link_slows_down` in the known issues, and
 `give_a_site_the_overtime_after_one_pause_while_the_other_sites_pongs_are_queued`.

@@ -1,5 +1,8 @@
 # N186: three or more last sites were dropped when the aggregators' links slowed down
 
+**Closed** by [one rule for slow sites](../slow-sites.md). More than 2 sites, and 5%, have the overtime
+(`test_several_last_sites_have_the_overtime_when_the_aggregator_links_slow_down`). Fewer can be dropped, as in K9. The rest describes the earlier rule.
+
 **Found by** a model, from the reports in simulator seed 59929, and shown on real processes.
 
 **Symptom.** Five of eight sites had sent, and all aggregators' links slowed down. The other three got `dropped_slow` 28 s into a round with an overtime of 5 minutes.
@@ -12,7 +15,7 @@ But the median of the current sites includes those that have sent and wait for t
 **Rejected.** Requiring a prompt pong for every report: the links of a large round are always full, so no slow site would be found before its end. Leaving the finished sites out
 of the median: three slow sites would then be their own median.
 
-**Tests.** `test_several_last_sites_have_the_overtime_when_the_aggregator_links_slow_down` in tests/known_issues/test_slow_links.py, and
+**Tests.** `test_several_last_sites_have_the_overtime_when_the_aggregator_links_slow_down` in the known issues, and
 `give_several_last_sites_the_overtime_while_the_other_sites_pongs_are_queued`. The first failed its one run on 0.5.0, and passed 7 of 7 together with
 [N185](N185-pause-counts-as-slow.md)'s change. Since that was undone, it has failed 2 of 5 runs on starved cores, for a cause that was not traced. It is an expected failure, with its workload unchanged.
 

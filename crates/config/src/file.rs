@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardfold_core::error::{Error, ErrorCode, Result};
 
-use crate::units::format_size;
+use crate::format_size;
 
 /// The `format_version` of profiles and node configuration files.
 pub const FORMAT_VERSION: u32 = 1;

@@ -11,7 +11,7 @@ use crate::settings::NodeSpec;
 const SLICE_MEMORY_BYTES: u64 = 12_000;
 /// Slices may take the memory above `FIXED_MEMORY_BYTES` divided by this.
 const SLICE_MEMORY_DIVISOR: u64 = 4;
-/// The memory of a site of the round: its offer in the chain, its credit, lease and log index.
+/// The memory of a site of the round: its offer in the chain, its credit, wait times and log index.
 const SITE_MEMORY_BYTES: u64 = 2000;
 /// What each site adds to a slice: its proven digest, and its part of the summaries' checksums and of the sums' index.
 const SITE_SLICE_MEMORY_BYTES: u64 = 32;

@@ -8,8 +8,8 @@ use super::sites::Request;
 use super::snapshot::Snapshot;
 use super::{Context, Load, Slices, TICK_INTERVAL};
 use crate::ids::{SiteId, SliceIndex};
-use crate::lease::{Demand, LeaseTable, LeaseTick, REPLY_TIMEOUT};
 use crate::protocol::report::{PassProgress, RoundProgress, TimeBreakdown};
+use crate::site_waits::{Demand, REPLY_TIMEOUT, WaitTick, WaitTracker};
 
 /// A longer gap between ticks means that the aggregator itself was paused or starved, which is charged to no site.
 const MAX_COUNTED_TICK: Duration = TICK_INTERVAL.saturating_mul(4);
@@ -20,7 +20,7 @@ const MIN_ASSUMED_CAPACITY: f64 = 10e6;
 
 #[derive(Default)]
 pub(super) struct ProgressMeter {
-    pub leases: LeaseTable,
+    pub waits: WaitTracker,
     pub masked_bytes: u64,
     ticked_at: Duration,
     received_bytes: u64,
@@ -45,7 +45,7 @@ impl ProgressMeter {
         self.received_bytes += byte_count;
         self.resent_bytes += if is_resent { byte_count } else { 0 };
         self.resend_balance += if is_resent { byte_count as i64 } else { -(byte_count as i64) };
-        self.leases.record_payload(site, byte_count);
+        self.waits.record_payload(site, byte_count);
     }
 
     pub fn handle_tick<B: Clone>(
@@ -66,8 +66,8 @@ impl ProgressMeter {
         let is_throttled =
             load.is_cpu_saturated || limit.is_some_and(|limit| meter.rate >= BUSY_FRACTION * limit as f64);
         let tick =
-            LeaseTick { elapsed, ingress_bytes: load.ingress_bytes, share_bytes: context.share_bytes, is_throttled };
-        self.leases.advance_time(tick, demands);
+            WaitTick { elapsed, ingress_bytes: load.ingress_bytes, share_bytes: context.share_bytes, is_throttled };
+        self.waits.advance_time(tick, demands);
 
         let has_credit = context.sites.states.iter().any(|state| state.is_connected() && !state.requests.is_empty());
         let (memory, times) = (&context.memory, &mut self.times);
@@ -118,7 +118,7 @@ impl ProgressMeter {
             remaining_bytes: count_bytes(context, snapshot, snapshot.sites.iter().map(|site| site.unsent_count).sum()),
             passes: passes.collect(),
             slices: slices.iter().map(compute_done_fraction).collect(),
-            leases: self.leases.build_report(),
+            wait_report: self.waits.build_report(),
             faults: context.sites.states.iter().filter_map(|state| Some((state.id, state.fault.clone()?))).collect(),
             times: self.times,
             paused_ms: self.paused_time.as_millis() as u64,

@@ -401,15 +401,14 @@ impl<B: Clone> RoundFold<B> {
 
     pub fn handle_round_trip(&mut self, site: SiteId, round_trip: Duration) {
         if let Some(state) = self.context.sites.find_state(site) {
-            let lowest = state.round_trip.map_or(round_trip, |lowest| lowest.min(round_trip));
-            state.round_trip = Some(lowest);
-            self.progress.leases.record_pong(site, round_trip - lowest);
+            state.round_trip = Some(state.round_trip.map_or(round_trip, |lowest| lowest.min(round_trip)));
+            self.progress.waits.record_pong(site);
         }
     }
 
     /// Bytes have arrived from `site` that may not complete a reply yet.
     pub fn handle_fragment(&mut self, site: SiteId, path_timeout: Duration) {
-        self.progress.leases.record_fragment(site, path_timeout);
+        self.progress.waits.record_fragment(site, path_timeout);
     }
 
     pub fn handle_proof(&mut self, site: SiteId, slice: SliceIndex, proof: &SliceProof) {

@@ -6,7 +6,7 @@ use super::Topic;
 use super::aggregators::{AggregatorIndex, Aggregators, SumCopy};
 use super::clock::Clock;
 use super::copies::iterate_digests;
-use super::leases::SiteMonitor;
+use super::site_monitor::SiteMonitor;
 use super::step::load_step_inputs;
 use crate::chain::{Pass, build_chain};
 use crate::cluster::{Acceptance, ClusterState, Round, SliceCopies};

@@ -16,7 +16,6 @@ mod cold;
 mod copies;
 mod download_order;
 mod explain;
-mod leases;
 mod live;
 mod norms;
 mod outages;
@@ -30,6 +29,7 @@ mod replicas;
 mod requests;
 mod retention;
 mod round_options;
+mod site_monitor;
 mod status;
 mod step;
 mod surplus;
@@ -48,13 +48,13 @@ use cold::ColdMonitor;
 pub use cold::list_requested_cold_rounds;
 use copies::Replication;
 use download_order::DownloadOrder;
-pub use leases::compute_site_poll_ms;
 use live::LiveState;
 use norms::NormCheck;
 use placement::PlacementTimers;
 pub use records::HistoryPage;
 pub use requests::is_linearizable;
 use retention::ReaderPins;
+pub use site_monitor::compute_site_poll_ms;
 pub use status::build_leaderless_status;
 
 use crate::cluster::{ClusterState, Command, MAX_HISTORY_ROUND_COUNT, Round};
@@ -403,10 +403,11 @@ impl Leader {
         let live = self.live.as_mut().expect("a live round has a live state");
         let poll_ms = compute_site_poll_ms(state);
         let extension = live.review_deadline(round, &self.aggregators, poll_ms, now);
-        let limits = leases::Limits {
-            site_timeout_ms: leases::compute_site_timeout_ms(state, &self.aggregators),
+        let limits = site_monitor::Limits {
+            site_timeout_ms: site_monitor::compute_site_timeout_ms(state, &self.aggregators),
             deadline_at_ms: live.deadline_at_ms,
             poll_ms,
+            update_bytes: live.geometry.get_input_range(0..live.geometry.lane_count).end,
         };
         let abort_reason = live
             .find_lost_input(round, &self.aggregators, now)

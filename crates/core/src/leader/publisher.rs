@@ -1,6 +1,6 @@
 //! Ends the round of an interrupted publish in the phases without an offer, in which no site's timer runs.
 
-use super::{Leader, ProposalId, leases};
+use super::{Leader, ProposalId, site_monitor};
 use crate::cluster::{ClusterState, Command, Round};
 use crate::protocol::control::{LONG_POLL_MS, RoundChange};
 use crate::protocol::view::RoundState;
@@ -13,7 +13,7 @@ impl Leader {
             return;
         }
         let (id, silent_ms) = (round.shape.round, self.clock.get_now() - self.publisher_seen_at);
-        if silent_ms <= leases::compute_site_timeout_ms(state, &self.aggregators).saturating_add(LONG_POLL_MS) {
+        if silent_ms <= site_monitor::compute_site_timeout_ms(state, &self.aggregators).saturating_add(LONG_POLL_MS) {
             return;
         }
         if is_import {

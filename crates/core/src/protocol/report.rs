@@ -125,7 +125,8 @@ pub struct RoundProgress {
     pub passes: Vec<PassProgress>,
     /// The folded fraction of the offered sites' bytes, for each owned slice.
     pub slices: Vec<(SliceIndex, f32)>,
-    pub leases: LeaseReport,
+    #[serde(rename = "leases")]
+    pub wait_report: WaitReport,
     /// The sites whose bytes are wrong, with the cause. They are repeated until the site is dropped.
     pub faults: Vec<(SiteId, String)>,
     /// For each pending site whose values in all `slices` are added and verified, the sum of their squares.
@@ -153,9 +154,9 @@ pub struct PassProgress {
     pub done_fraction: f32,
 }
 
-/// One aggregator's progress leases.
+/// One aggregator's waits for sites.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LeaseReport {
+pub struct WaitReport {
     /// The sites that are connected, or whose connection is needed.
     pub expected_count: u32,
     /// Those of them that have recently sent a payload or a pong.
@@ -170,7 +171,7 @@ pub struct LeaseReport {
     pub is_receiving: bool,
     /// They complete no payload, or most connected sites do not respond, so a silent site's bytes may be in a queue.
     pub is_congested: bool,
-    /// Too few awaited sites show the link's present rate, and no other site's pong shows that the link has no queue.
+    /// Always set, and read only by leaders before 0.7.0. They then drop no site early by a comparison with `median_ms`.
     #[serde(default)]
     pub is_link_suspect: bool,
     /// How long a new connection may take on the slowest path that this round has had.
@@ -194,12 +195,8 @@ pub struct SiteWait {
     pub peak_silent_ms: u64,
     /// The time in this round, except while the aggregator's own limit delayed the site.
     pub wait_ms: u64,
-    /// The median site's `wait_ms` for as many bytes, among at least as many senders, plus this site's wait for its first
-    /// connection.
+    /// The median site's `wait_ms` for as many bytes, plus this site's wait for its first connection.
     pub median_ms: u64,
-    /// That wait for its first connection, which is part of both `wait_ms` and `median_ms`.
-    #[serde(default)]
-    pub setup_ms: u64,
     /// The delivered bytes, and one payload that may be nearly complete.
     pub sent_bytes: u64,
     pub remaining_bytes: u64,

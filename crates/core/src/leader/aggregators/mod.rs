@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, RangeInclusive};
 
 pub(super) use self::liveness::{OVERLOAD_TIMEOUT_MS, PARTITION_TIMEOUT_MS};
-pub(super) use self::speed::{MIN_MEASUREMENT_MS, NOISE_FRACTION, RateMeter, Rates};
+pub(super) use self::speed::{MIN_MEASUREMENT_MS, NOISE_FRACTION, Rates, SpeedMeter};
 use super::Topic;
 use super::placement::ReplicaPlan;
 use crate::cluster::ClusterState;
@@ -81,7 +81,7 @@ pub(super) struct Aggregator {
     /// Since when it may own no slice, because sites or other aggregators could not reach it.
     pub excluded_at: Option<u64>,
     pub exclusion_count: u32,
-    pub rate_meter: RateMeter,
+    pub speed_meter: SpeedMeter,
     /// How often it has reported again after it lost its slices.
     return_count: u32,
     /// How often it has restarted during the live round.
@@ -168,8 +168,10 @@ impl Aggregator {
 
     /// Returns the recent payload bytes per second from sites.
     pub fn get_site_ingress_rate(&self) -> f64 {
-        let leases = self.progress.as_ref().map(|progress| &progress.leases);
-        leases.filter(|leases| self.is_up() && leases.is_receiving).map_or(0.0, |leases| leases.total_rate as f64)
+        let wait_report = self.progress.as_ref().map(|progress| &progress.wait_report);
+        wait_report
+            .filter(|wait_report| self.is_up() && wait_report.is_receiving)
+            .map_or(0.0, |wait_report| wait_report.total_rate as f64)
     }
 
     /// An order that the aggregator has carried out needs no new assignment to end it.
@@ -258,7 +260,9 @@ impl Aggregators {
     }
 
     pub fn is_any_receiving(&self) -> bool {
-        self.count_matching(|entry| entry.is_up() && entry.progress.as_ref().is_some_and(|p| p.leases.is_receiving)) > 0
+        self.count_matching(|entry| {
+            entry.is_up() && entry.progress.as_ref().is_some_and(|p| p.wait_report.is_receiving)
+        }) > 0
     }
 
     pub fn is_any_unknown(&self) -> bool {

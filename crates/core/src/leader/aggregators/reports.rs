@@ -47,7 +47,7 @@ impl Aggregators {
             if previous.received_bytes != progress.received_bytes {
                 entry.delivered_at = now;
             }
-            entry.rate_meter.record_progress(&previous, progress);
+            entry.speed_meter.record_progress(&previous, progress);
             self.is_inventory_changed |= previous.square_sums != progress.square_sums;
         }
         self.is_inventory_changed |= entry.applied_version != report.applied_version;

@@ -2,8 +2,8 @@
 //! connections nor for sites that are slow everywhere.
 
 use super::{Aggregator, Aggregators};
-use crate::lease::REPLY_TIMEOUT;
 use crate::protocol::report::{RoundProgress, TimeBreakdown};
+use crate::site_waits::REPLY_TIMEOUT;
 
 /// The rates of a shorter time show only which aggregators were first to connect.
 pub(in crate::leader) const MIN_MEASUREMENT_MS: u64 = 5000;
@@ -32,7 +32,7 @@ pub(in crate::leader) struct Rates {
 
 /// An aggregator's rates from sites since the round opened, or since slices last moved for speed.
 #[derive(Default)]
-pub(in crate::leader) struct RateMeter {
+pub(in crate::leader) struct SpeedMeter {
     samples: Vec<Sample>,
     incomplete_sample: Sample,
     /// It had nothing to fold between its last two reports.
@@ -40,7 +40,7 @@ pub(in crate::leader) struct RateMeter {
     pub is_saturated: bool,
 }
 
-impl RateMeter {
+impl SpeedMeter {
     /// `previous` is the default before the first report of an incarnation.
     pub(super) fn record_progress(&mut self, previous: &RoundProgress, progress: &RoundProgress) {
         let busy_ms = progress.times.get_busy_ms().saturating_sub(previous.times.get_busy_ms());
@@ -83,12 +83,12 @@ impl Aggregator {
 
 impl Aggregators {
     /// Returns the measurements of the working owners.
-    pub fn iterate_meters(&self) -> impl Iterator<Item = (&RateMeter, &RoundProgress)> {
-        self.iterate_entries().filter_map(|(_, entry)| Some((&entry.rate_meter, entry.get_active_progress()?)))
+    pub fn iterate_meters(&self) -> impl Iterator<Item = (&SpeedMeter, &RoundProgress)> {
+        self.iterate_entries().filter_map(|(_, entry)| Some((&entry.speed_meter, entry.get_active_progress()?)))
     }
 
     /// Returns the median over the working owners, once most of them have a value.
-    pub fn compute_median(&self, get_value: impl Fn(&RateMeter, &RoundProgress) -> Option<f64>) -> Option<f64> {
+    pub fn compute_median(&self, get_value: impl Fn(&SpeedMeter, &RoundProgress) -> Option<f64>) -> Option<f64> {
         let mut values: Vec<f64> =
             self.iterate_meters().filter_map(|(meter, progress)| get_value(meter, progress)).collect();
         let middle = values.len() / 2;
@@ -112,12 +112,12 @@ impl Aggregators {
         }
     }
 
-    /// Sets the speeds for the next round from `RateMeter::compute_rates`, and starts a new measurement.
+    /// Sets the speeds for the next round from `SpeedMeter::compute_rates`, and starts a new measurement.
     pub fn update_speeds(&mut self, duration_ms: Option<u64>) {
         let median_rate = self.compute_median(|meter, _| Some(meter.compute_rates(duration_ms)?.typical));
         let median_peak_rate = self.compute_median(|meter, _| Some(meter.compute_rates(duration_ms)?.peak));
         for (_, aggregator) in self.iterate_entries_mut() {
-            let rates = std::mem::take(&mut aggregator.rate_meter).compute_rates(duration_ms);
+            let rates = std::mem::take(&mut aggregator.speed_meter).compute_rates(duration_ms);
             let Some((median_rate, median_peak_rate)) = median_rate.zip(median_peak_rate) else { continue };
             aggregator.set_speed(match rates {
                 // Rates that vary enough to overlap follow the sites, and not the hardware.

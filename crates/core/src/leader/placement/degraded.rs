@@ -9,7 +9,7 @@ use super::shares::{Shares, find_minimum};
 use crate::cluster::Round;
 use crate::geometry::get_length;
 use crate::ids::SliceIndex;
-use crate::leader::aggregators::{Aggregator, Aggregators, MIN_MEASUREMENT_MS, NOISE_FRACTION, RateMeter, Rates};
+use crate::leader::aggregators::{Aggregator, Aggregators, MIN_MEASUREMENT_MS, NOISE_FRACTION, Rates, SpeedMeter};
 use crate::leader::live::LiveState;
 use crate::protocol::report::RoundProgress;
 
@@ -27,11 +27,11 @@ struct Backlog {
 impl Backlog {
     fn new(aggregator: &Aggregator, measured_ms: u64, median_rate: f64) -> Self {
         let (measured, assumed) =
-            (aggregator.rate_meter.compute_rates(Some(measured_ms)), median_rate * aggregator.speed);
+            (aggregator.speed_meter.compute_rates(Some(measured_ms)), median_rate * aggregator.speed);
         let progress = aggregator.get_active_progress();
         let bytes = progress.map_or(0.0, |progress| progress.remaining_bytes as f64);
         let mut movable_slices = Vec::new();
-        if let Some(progress) = progress.filter(|_| measured.is_some() && aggregator.rate_meter.is_saturated) {
+        if let Some(progress) = progress.filter(|_| measured.is_some() && aggregator.speed_meter.is_saturated) {
             // Requested blocks still occupy the link after their slice has moved.
             let movable_bytes = progress.remaining_bytes.saturating_sub(progress.requested_bytes) as f64;
             let total_fraction: f32 = progress.slices.iter().map(|(_, done_fraction)| 1.0 - done_fraction).sum();
@@ -51,7 +51,7 @@ impl Backlog {
 }
 
 /// An owner that has finished too soon for a measurement has at least its mean rate.
-fn compute_typical_rate(meter: &RateMeter, progress: &RoundProgress, duration_ms: Option<u64>) -> Option<f64> {
+fn compute_typical_rate(meter: &SpeedMeter, progress: &RoundProgress, duration_ms: Option<u64>) -> Option<f64> {
     let busy_ms = progress.times.get_busy_ms();
     let has_finished = progress.remaining_bytes == 0 && progress.received_bytes > 0 && busy_ms > 0;
     let mean_rate = has_finished.then(|| 1000.0 * progress.received_bytes as f64 / busy_ms as f64);

@@ -118,7 +118,7 @@ impl Leader {
                 plan_load_shedding(&self.aggregators, shares, live, round)
         {
             self.propose_planned_moves(state, moves, |owner| {
-                let rate = owner.rate_meter.compute_rates(Some(measured_ms)).map_or(0.0, |rates| rates.peak);
+                let rate = owner.speed_meter.compute_rates(Some(measured_ms)).map_or(0.0, |rates| rates.peak);
                 format!("it receives only {rate:.0} bytes/s, and the moves should gain {gain_seconds:.1} s")
             });
             // Further moves need a new measurement, so they cannot keep a round from finishing.

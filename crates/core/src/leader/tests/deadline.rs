@@ -1,11 +1,11 @@
-//! The deadline, with the aggregators' real lease tables and scripted uploads.
+//! The deadline, with the aggregators' real wait trackers and scripted uploads.
 
 use std::time::Duration;
 
 use super::*;
-use crate::lease::{Demand, LeaseTable, LeaseTick};
 use crate::protocol::control::RoundOptions;
 use crate::protocol::report::SiteWait;
+use crate::site_waits::{Demand, WaitTick, WaitTracker};
 
 const SHARE_BYTES: u64 = 1_200_000;
 const OVERTIME_DROP: ErrorCode = ErrorCode::DroppedOvertime;
@@ -21,44 +21,51 @@ enum Activity {
     WithoutCredit,
 }
 
-/// A round of eight sites. The deadline is 200 s, the overtime 100 s and the site timeout 30 s.
+/// A round of eight sites by default. The deadline is 200 s, the overtime 100 s and the site timeout 30 s.
 struct Uploads {
     harness: Harness,
-    table: LeaseTable,
-    remaining_bytes: [u64; 8],
+    tracker: WaitTracker,
+    remaining_bytes: Vec<u64>,
     second: u64,
     /// This many aggregators have received all bytes, and wait for no site.
     finished_count: usize,
-    /// The time that each pong waits in the queue of the aggregators' links.
-    pong_delay: Duration,
     /// The second, the site and the reason.
     drops: Vec<(u64, u64, ErrorCode)>,
 }
 
 impl Uploads {
     fn new() -> Self {
-        Self::with_overtime(100_000)
+        Self::with_options(8, 100_000, 2)
     }
 
-    fn with_overtime(overtime_ms: u64) -> Self {
-        let mut harness = Harness::new(8, 2, 2);
+    fn with_options(site_count: u64, overtime_ms: u64, min_sites: u32) -> Self {
+        let mut harness = Harness::new(site_count, 2, 2);
+        harness.scripts.iter_mut().for_each(|script| script.resources.upload_connection_limit = 1000);
         let (cutoff_ms, deadline_ms, max_overtime_ms) = (150_000, 200_000, Some(overtime_ms));
-        harness.fixture.open_round(RoundOptions { cutoff_ms, deadline_ms, max_overtime_ms, ..build_options(None) });
+        harness.fixture.open_round(RoundOptions {
+            cutoff_ms,
+            deadline_ms,
+            max_overtime_ms,
+            min_sites,
+            ..build_options(None)
+        });
         Self {
             harness,
-            table: LeaseTable::default(),
-            remaining_bytes: [SHARE_BYTES; 8],
+            tracker: WaitTracker::default(),
+            remaining_bytes: vec![SHARE_BYTES; site_count as usize],
             second: 0,
             finished_count: 0,
-            pong_delay: Duration::ZERO,
             drops: Vec::new(),
         }
     }
 
+    fn offer_all(mut self) -> Self {
+        self.harness.fixture.offer_updates(1..=self.remaining_bytes.len() as u64);
+        self
+    }
+
     fn start_all() -> Self {
-        let mut uploads = Self::new();
-        uploads.harness.fixture.offer_updates(1..=8);
-        uploads
+        Self::new().offer_all()
     }
 
     /// `get_activity` takes the site and the second.
@@ -74,10 +81,10 @@ impl Uploads {
                 if let (Activity::Sending(seconds), true) = (activity, is_awaited) {
                     let byte_count = SHARE_BYTES.div_ceil(seconds).min(*remaining);
                     (*remaining, ingress_bytes) = (*remaining - byte_count, ingress_bytes + byte_count);
-                    self.table.record_payload(site, byte_count);
+                    self.tracker.record_payload(site, byte_count);
                 }
                 if is_connected {
-                    self.table.record_pong(site, self.pong_delay);
+                    self.tracker.record_pong(site);
                 }
                 if !matches!(activity, Activity::Disconnected) {
                     self.harness.send_heartbeats([site.0]);
@@ -91,13 +98,16 @@ impl Uploads {
                 });
             }
             let elapsed = Duration::from_secs(1);
-            self.table.advance_time(
-                LeaseTick { elapsed, ingress_bytes, share_bytes: SHARE_BYTES, is_throttled: false },
+            self.tracker.advance_time(
+                WaitTick { elapsed, ingress_bytes, share_bytes: SHARE_BYTES, is_throttled: false },
                 demands,
             );
-            self.harness.scripts.iter_mut().for_each(|script| script.progress.leases = self.table.build_report());
+            self.harness
+                .scripts
+                .iter_mut()
+                .for_each(|script| script.progress.wait_report = self.tracker.build_report());
             for Script { progress, .. } in &mut self.harness.scripts[..self.finished_count] {
-                (progress.leases.awaited_count, progress.leases.waits) = (0, Vec::new());
+                (progress.wait_report.awaited_count, progress.wait_report.waits) = (0, Vec::new());
             }
             let previous = self.harness.list_drops();
             self.harness.run_for(1000);
@@ -137,17 +147,102 @@ fn drop_a_slow_site_at_the_end_of_its_allowance() {
 }
 
 #[test]
-fn count_the_wait_for_a_first_connection_once() {
-    for (connection_second, upload_seconds, expected) in [(60, 2000, SLOW_DROP), (195, 10, OVERTIME_DROP)] {
-        let mut uploads = Uploads::with_overtime(0);
-        uploads.harness.fixture.offer_updates(1..=8);
-        uploads.run_for(250, |site, second| {
-            let is_connected = second > connection_second;
-            let activity = if is_connected { Activity::Sending(upload_seconds) } else { Activity::Connecting };
-            select_activity(site, second, activity)
+fn leave_the_wait_for_a_first_connection_out_of_the_lag() {
+    for (upload_seconds, expected) in [(190, vec![]), (2000, vec![(2, SLOW_DROP)])] {
+        let mut uploads = Uploads::start_all();
+        uploads.run_for(400, |site, second| match (site, second) {
+            (2, ..=25) => Activity::Connecting,
+            (2, _) => Activity::Sending(upload_seconds),
+            _ => Activity::Sending(60),
         });
-        assert_eq!(uploads.drops, [(200, 2, expected)]);
+        assert_eq!(uploads.harness.list_drops(), expected);
     }
+}
+
+#[test]
+fn drop_sites_at_the_end_of_their_allowance_without_an_overtime() {
+    for slow_count in [1, 3] {
+        let mut uploads = Uploads::with_options(8, 0, 2).offer_all();
+        uploads.run_for(250, |site, _| Activity::Sending(if site <= slow_count { 220 } else { 100 }));
+        assert_eq!(uploads.drops, Vec::from_iter((1..=slow_count).map(|site| (200, site, OVERTIME_DROP))));
+    }
+}
+
+#[test]
+fn state_both_rates_for_the_whole_update() {
+    let mut uploads = Uploads::start_all();
+    uploads.run_for(250, |site, _| Activity::Sending(if site == 2 { 280 } else { 100 }));
+    let message = &uploads.harness.fixture.get_round().refusals[&SiteId(2)].message;
+    // The update has 4.2 MB.
+    assert!(message.contains("arrived at 15.3 KB/s") && message.contains("3m20s required 21.0 KB/s"), "{message}");
+}
+
+/// A report lists only 16 of the sending sites.
+#[test]
+fn drop_at_most_one_site_in_twenty_before_the_overtime_ends() {
+    for (slow_count, code, seconds) in [(20, SLOW_DROP, 30..100), (21, OVERTIME_DROP, 300..305)] {
+        let mut uploads = Uploads::with_options(400, 100_000, 2).offer_all();
+        uploads.run_for(305, |site, _| Activity::Sending(if site <= slow_count { 2000 } else { 60 }));
+        assert_eq!(uploads.harness.list_drops(), Vec::from_iter((1..=slow_count).map(|site| (site, code))));
+        assert!(uploads.drops.iter().all(|(second, ..)| seconds.contains(second)), "{:?}", uploads.drops);
+    }
+}
+
+#[test]
+fn keep_the_last_sites_of_a_round_in_which_others_have_finished_late() {
+    assert_eq!(list_drops(|site, _| Activity::Sending(if site == 2 { 295 } else { 215 })), []);
+}
+
+#[test]
+fn drop_a_site_that_would_miss_the_overtime_although_all_miss_the_deadline() {
+    let drops = list_drops(|site, _| Activity::Sending(if site == 2 { 2000 } else { 250 }));
+    assert_eq!(drops, [(251, 2, SLOW_DROP)]);
+}
+
+#[test]
+fn drop_a_site_of_a_small_round_early_only_if_it_would_miss_the_overtime() {
+    for (upload_seconds, expected) in [(280, vec![]), (2000, vec![(2, SLOW_DROP)])] {
+        let mut uploads = Uploads::with_options(4, 100_000, 2).offer_all();
+        uploads.run_for(400, |site, _| Activity::Sending(if site == 2 { upload_seconds } else { 60 }));
+        assert_eq!(uploads.harness.list_drops(), expected);
+        assert!(uploads.drops.iter().all(|&(second, ..)| second < 70), "{:?}", uploads.drops);
+    }
+}
+
+#[test]
+fn abort_no_round_by_an_early_drop() {
+    let mut uploads = Uploads::with_options(8, 100_000, 8).offer_all();
+    uploads.run_for(400, |site, _| Activity::Sending(if site == 2 { 280 } else { 60 }));
+    assert_eq!(uploads.drops, []);
+}
+
+/// The cluster's links slow down, which looks like slow uplinks of the sites that have yet to send.
+#[test]
+fn give_the_last_sites_the_overtime_unless_they_are_few() {
+    for (last_count, dropped_sites) in [(2, vec![7, 8]), (3, vec![])] {
+        let mut uploads = Uploads::start_all();
+        uploads.run_for(
+            60,
+            |site, _| if site <= 8 - last_count { Activity::Sending(50) } else { Activity::WithoutCredit },
+        );
+        uploads.run_for(340, |_, _| Activity::Sending(280));
+        assert_eq!(
+            uploads.harness.list_drops(),
+            Vec::from_iter(dropped_sites.into_iter().map(|site| (site, SLOW_DROP)))
+        );
+    }
+}
+
+#[test]
+fn give_a_site_the_overtime_after_a_pause_if_only_one_aggregator_slows_down() {
+    let mut uploads = Uploads::start_all();
+    uploads.run_for(
+        25,
+        |site, second| if site == 1 && second > 1 { Activity::Disconnected } else { Activity::Sending(100) },
+    );
+    uploads.finished_count = 1;
+    uploads.run_for(375, |site, _| Activity::Sending(if site == 1 { 270 } else { 100 }));
+    assert_eq!(uploads.drops, []);
 }
 
 #[test]
@@ -159,7 +254,7 @@ fn drop_sites_that_cannot_finish_once_only_they_remain() {
 #[test]
 fn drop_a_site_that_was_slow_everywhere_although_only_one_aggregator_still_waits() {
     let mut uploads = Uploads::start_all();
-    for (finished_count, seconds) in [(0, 20), (1, 380)] {
+    for (finished_count, seconds) in [(0, 100), (1, 300)] {
         uploads.finished_count = finished_count;
         uploads.run_for(seconds, |site, _| Activity::Sending(if site == 2 { 280 } else { 10 }));
     }
@@ -181,18 +276,20 @@ fn drop_a_site_that_slows_down_alone_at_one_aggregator_only_if_the_overtime_cann
 }
 
 #[test]
-fn drop_slow_sites_that_send_in_turn_within_a_site_timeout_of_the_deadline() {
+fn count_earlier_drops_toward_the_limit_across_a_change_of_leader() {
     let mut uploads = Uploads::start_all();
-    for _ in 0..300 {
+    for second in 0..600 {
         let slow_site = 2 + uploads.drops.len() as u64;
+        if second == 260 {
+            uploads.harness.replace_leader();
+        }
         uploads.run_for(1, |site, second| match site {
             2..=5 if site == slow_site && second > 170 => Activity::Sending(2000),
             2..=5 => Activity::WithoutCredit,
             _ => Activity::Sending(60),
         });
     }
-    let is_punctual = |&(second, _, code): &(u64, u64, ErrorCode)| second <= 230 && code == SLOW_DROP;
-    assert!(uploads.drops.len() == 4 && uploads.drops.iter().all(is_punctual), "{:?}", uploads.drops);
+    assert_eq!(uploads.drops, [(209, 2, SLOW_DROP), (248, 3, SLOW_DROP), (548, 4, OVERTIME_DROP)]);
 }
 
 #[test]
@@ -207,32 +304,15 @@ fn keep_a_site_that_pauses_after_a_slow_one_was_dropped() {
 }
 
 #[test]
-fn blame_a_site_that_is_slow_at_one_aggregator_only_if_others_are_faster_there() {
-    for (total_rate, expected) in [(100, vec![]), (1000, vec![(2, SLOW_DROP)])] {
-        let mut harness = Harness::new(8, 4, 4);
-        let options = RoundOptions { max_overtime_ms: Some(600_000), ..build_options(None) };
-        harness.fixture.open_round(options);
-        harness.fixture.offer_updates(1..=8);
-        let wait =
-            SiteWait { site: SiteId(2), is_connected: true, wait_ms: 700_000, recent_rate: 100, ..SiteWait::default() };
-        let leases = &mut harness.scripts[0].progress.leases;
-        (leases.expected_count, leases.responsive_count, leases.awaited_count) = (8, 8, 1);
-        (leases.total_rate, leases.waits) = (total_rate, vec![wait]);
-        harness.run_scripted(2, |harness, _| harness.send_heartbeats(1..=8));
-        assert_eq!(harness.list_drops(), expected);
-    }
-}
-
-#[test]
 fn drop_a_site_that_reports_progress_while_no_aggregator_receives_from_it() {
     let mut harness = Harness::new(8, 2, 2);
     harness.fixture.open_round(RoundOptions { max_overtime_ms: Some(3_600_000), ..build_options(None) });
     harness.fixture.offer_updates(1..=8);
     let (wait_ms, silent_ms, peak_silent_ms) = (700_000, 700_000, 700_000);
     let wait = SiteWait { site: SiteId(2), wait_ms, silent_ms, peak_silent_ms, ..SiteWait::default() };
-    for Script { progress: RoundProgress { leases, .. }, .. } in &mut harness.scripts {
-        (leases.expected_count, leases.responsive_count, leases.awaited_count) = (8, 7, 1);
-        leases.waits = vec![wait];
+    for Script { progress: RoundProgress { wait_report, .. }, .. } in &mut harness.scripts {
+        (wait_report.expected_count, wait_report.responsive_count, wait_report.awaited_count) = (8, 7, 1);
+        wait_report.waits = vec![wait];
     }
     harness.run_scripted(3, |harness, bytes_sent| {
         (1..=8).for_each(|site| _ = harness.poll_site(site, SiteReport { bytes_sent, ..SiteReport::default() }))
@@ -248,84 +328,18 @@ fn predict_no_overrun_from_a_stalled_path_while_the_site_sends_to_another_aggreg
         let (site, remaining_bytes) = (SiteId(2), SHARE_BYTES);
         let wait = SiteWait { site, is_connected: true, wait_ms: 40_000, median_ms: 100, ..SiteWait::default() };
         let waits = [
-            SiteWait { silent_ms, sent_bytes: 1000, remaining_bytes, ..wait },
+            SiteWait { silent_ms, peak_silent_ms: silent_ms, sent_bytes: 1000, remaining_bytes, ..wait },
             SiteWait { sent_bytes: SHARE_BYTES, remaining_bytes, ..wait },
         ];
         for (Script { progress, .. }, wait) in harness.scripts.iter_mut().zip(waits) {
-            let leases = &mut progress.leases;
-            (leases.expected_count, leases.responsive_count, leases.awaited_count) = (8, 8, 1);
-            leases.waits = vec![wait];
+            let wait_report = &mut progress.wait_report;
+            (wait_report.expected_count, wait_report.responsive_count, wait_report.awaited_count) = (8, 8, 1);
+            wait_report.waits = vec![wait];
         }
         harness.run_scripted(5, |harness, bytes_sent| {
             (1..=8).for_each(|site| _ = harness.poll_site(site, SiteReport { bytes_sent, ..SiteReport::default() }))
         });
         assert_eq!(harness.list_drops(), expected);
-    }
-}
-
-#[test]
-fn give_the_last_sites_the_overtime_while_the_other_sites_pongs_are_queued() {
-    for (pong_delay_ms, upload_seconds, expected) in
-        [(0, 280, Some(SLOW_DROP)), (100, 280, None), (100, 2000, Some(OVERTIME_DROP))]
-    {
-        let mut uploads = Uploads::start_all();
-        uploads.run_for(20, |site, _| if site < 7 { Activity::Sending(10) } else { Activity::WithoutCredit });
-        uploads.pong_delay = Duration::from_millis(pong_delay_ms);
-        uploads.run_for(380, |_, _| Activity::Sending(upload_seconds));
-        assert_eq!(
-            uploads.harness.list_drops(),
-            Vec::from_iter(expected.into_iter().flat_map(|code| [(7, code), (8, code)]))
-        );
-    }
-}
-
-#[test]
-#[should_panic(expected = "known bug N185")]
-fn give_a_site_the_overtime_after_one_pause_while_the_other_sites_pongs_are_queued() {
-    let mut uploads = Uploads::start_all();
-    uploads.run_for(
-        12,
-        |site, second| if site == 1 && second > 1 { Activity::Disconnected } else { Activity::Sending(10) },
-    );
-    uploads.pong_delay = Duration::from_millis(100);
-    uploads.run_for(380, |_, _| Activity::Sending(290));
-    assert!(uploads.drops.is_empty(), "known bug N185: {:?}", uploads.drops);
-}
-
-#[test]
-fn give_several_last_sites_the_overtime_while_the_other_sites_pongs_are_queued() {
-    for (pong_delay_ms, expected_count) in [(0, 3), (100, 0)] {
-        let mut uploads = Uploads::start_all();
-        uploads.run_for(20, |site, _| if site < 6 { Activity::Sending(10) } else { Activity::WithoutCredit });
-        uploads.pong_delay = Duration::from_millis(pong_delay_ms);
-        uploads.run_for(3, |_, _| Activity::WithoutCredit);
-        uploads.run_for(380, |_, _| Activity::Sending(280));
-        assert_eq!(uploads.harness.list_drops(), Vec::from_iter((6..6 + expected_count).map(|site| (site, SLOW_DROP))));
-    }
-}
-
-#[test]
-#[should_panic(expected = "known bug N186")]
-fn give_the_overtime_to_a_site_that_starts_as_the_links_slow_down() {
-    let mut uploads = Uploads::start_all();
-    uploads.run_for(24, |site, second| match (site, second) {
-        (..5, _) | (5..8, 7..) => Activity::Sending(20),
-        _ => Activity::WithoutCredit,
-    });
-    uploads.pong_delay = Duration::from_millis(100);
-    uploads.run_for(380, |_, _| Activity::Sending(280));
-    assert!(uploads.drops.is_empty(), "known bug N186: {:?}", uploads.drops);
-}
-
-#[test]
-fn blame_the_last_site_without_overtime_unless_the_other_sites_pongs_are_queued() {
-    for (pong_delay_ms, expected) in [(0, SLOW_DROP), (100, OVERTIME_DROP)] {
-        let mut uploads = Uploads::with_overtime(0);
-        uploads.harness.fixture.offer_updates(1..=8);
-        uploads.run_for(20, |site, _| if site < 8 { Activity::Sending(10) } else { Activity::WithoutCredit });
-        uploads.pong_delay = Duration::from_millis(pong_delay_ms);
-        uploads.run_for(380, |_, _| Activity::Sending(280));
-        assert_eq!(uploads.harness.list_drops(), [(8, expected)]);
     }
 }
 

@@ -220,7 +220,7 @@ fn start_timed_round(speeds: [f64; 4]) -> Harness {
     harness.start_round(None);
     for (script, speed) in harness.scripts.iter_mut().zip(speeds) {
         script.mean_rate = speed * get_share_bytes(&harness.fixture.state) / 100.0;
-        script.progress.leases.is_receiving = true;
+        script.progress.wait_report.is_receiving = true;
     }
     advance_timed_round(&mut harness, 0);
     harness
@@ -298,7 +298,7 @@ fn keep_the_slices_of_a_slowed_aggregator_until_it_is_far_behind() {
 fn keep_the_slices_of_an_aggregator_that_waits_for_a_site_while_the_others_are_idle() {
     let mut harness = start_timed_round([1.0; 4]);
     advance_timed_round(&mut harness, 29);
-    harness.scripts[0].progress.leases.is_receiving = false;
+    harness.scripts[0].progress.wait_report.is_receiving = false;
     for _ in 0..100 {
         harness.scripts[0].progress.times.site_ms += 1000;
         for script in &mut harness.scripts[1..] {
@@ -421,7 +421,7 @@ fn move_nothing_while_most_aggregators_lack_cpu_time_or_the_slow_one_lacks_a_con
         let mut harness = start_timed_round([0.4, 1.0, 1.0, 1.0]);
         harness.scripts[1..].iter_mut().for_each(|script| script.is_starved = is_starved);
         if !is_starved {
-            harness.scripts[0].progress.leases.waits = vec![SiteWait { site: SiteId(1), ..SiteWait::default() }];
+            harness.scripts[0].progress.wait_report.waits = vec![SiteWait { site: SiteId(1), ..SiteWait::default() }];
         }
         advance_timed_round(&mut harness, 90);
         harness.finish_pass(0);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::*;
 use crate::leader::Topic;
-use crate::protocol::report::{LeaseReport, SiteWait};
+use crate::protocol::report::{SiteWait, WaitReport};
 
 impl Harness {
     /// Runs for `seconds`. `script_second` is called before each with the milliseconds that will have passed.
@@ -18,11 +18,11 @@ impl Harness {
     fn set_silence(&mut self, index: usize, sites: &[u64], silent_ms: u64) {
         let build_wait = |&site| SiteWait { site: SiteId(site), is_connected: true, silent_ms, ..SiteWait::default() };
         let expected_count = self.fixture.state.sites.len() as u32;
-        self.scripts[index].progress.leases = LeaseReport {
+        self.scripts[index].progress.wait_report = WaitReport {
             expected_count,
             responsive_count: expected_count - sites.len() as u32,
             waits: sites.iter().map(build_wait).collect(),
-            ..LeaseReport::default()
+            ..WaitReport::default()
         };
     }
 
@@ -77,7 +77,7 @@ fn keep_a_silent_site_longer_only_while_a_path_has_a_long_queue() {
                 assert!(elapsed_ms > 1000 * (drop_seconds - 8) || harness.list_drops().is_empty(), "{elapsed_ms} ms");
                 harness.send_heartbeats(present_sites.iter().copied());
                 harness.set_silence(0, &[2], elapsed_ms);
-                harness.scripts[1].progress.leases.current_reconnection_ms =
+                harness.scripts[1].progress.wait_report.current_reconnection_ms =
                     if elapsed_ms <= 1000 * queue_seconds { 1000 * reconnection_seconds } else { 0 };
             });
             assert_eq!(harness.list_drops(), [(2, ErrorCode::DroppedSilent)], "drop_seconds={drop_seconds}");
@@ -104,8 +104,8 @@ fn keep_an_absent_site_while_hundreds_of_others_wait_for_their_handshakes() {
         harness.run_scripted(32, |harness, elapsed_ms| {
             harness.send_heartbeats([1, 3]);
             harness.set_silence(0, &[2], elapsed_ms);
-            let leases = &mut harness.scripts[0].progress.leases;
-            (leases.responsive_count, leases.expected_count) = (responsive_count, 600);
+            let wait_report = &mut harness.scripts[0].progress.wait_report;
+            (wait_report.responsive_count, wait_report.expected_count) = (responsive_count, 600);
         });
         assert_eq!(harness.list_drops(), expected);
     }
@@ -122,7 +122,7 @@ fn keep_a_site_without_heartbeats_until_its_payloads_stop() {
         harness.set_silence(0, &[2], elapsed_ms);
         harness.set_silence(1, &[2], elapsed_ms - 4000 * payload_count);
         if elapsed_ms - 4000 * payload_count < 2000 {
-            harness.scripts[1].progress.leases.responsive_ranges = vec![(SiteId(1), SiteId(3))];
+            harness.scripts[1].progress.wait_report.responsive_ranges = vec![(SiteId(1), SiteId(3))];
         }
     });
     assert_eq!(harness.list_drops(), [(2, ErrorCode::DroppedSilent)]);
@@ -131,7 +131,7 @@ fn keep_a_site_without_heartbeats_until_its_payloads_stop() {
 #[test]
 fn keep_a_site_without_heartbeats_longer_while_any_aggregator_receives_from_it() {
     let mut harness = start_harness();
-    harness.scripts[1].progress.leases.responsive_ranges = vec![(SiteId(1), SiteId(3))];
+    harness.scripts[1].progress.wait_report.responsive_ranges = vec![(SiteId(1), SiteId(3))];
     harness.run_scripted(122, |harness, elapsed_ms| {
         assert!(elapsed_ms > 110_000 || harness.list_drops().is_empty(), "{elapsed_ms} ms");
         harness.send_heartbeats([1, 3]);
@@ -211,8 +211,8 @@ fn measure_outage_seconds(harness: &mut Harness, lost_sites: &[u64]) -> u64 {
         let (expected_count, responsive_count) = (range.len() as u32, (range.len() - waits.len()) as u32);
         for Script { progress, .. } in &mut harness.scripts {
             progress.first_needed_site = Some(SiteId(range[0]));
-            progress.leases =
-                LeaseReport { expected_count, responsive_count, waits: waits.clone(), ..Default::default() };
+            progress.wait_report =
+                WaitReport { expected_count, responsive_count, waits: waits.clone(), ..Default::default() };
         }
         harness.send_heartbeats(uploading.iter().copied().filter(|site| !is_lost(site)));
         harness.run_for(1000);
@@ -278,7 +278,7 @@ fn keep_the_timeout_of_an_outage_while_a_few_other_sites_restart() {
 #[test]
 fn keep_the_sites_of_an_outage_longer_while_only_the_leader_misses_most_live_sites() {
     let mut harness = start_half_accepted_round();
-    harness.scripts[1].progress.leases.responsive_ranges = vec![(SiteId(161), SiteId(190))];
+    harness.scripts[1].progress.wait_report.responsive_ranges = vec![(SiteId(161), SiteId(190))];
     harness.run_scripted(122, |harness, elapsed_ms| {
         assert!(elapsed_ms > 110_000 || harness.list_drops().is_empty(), "{elapsed_ms} ms");
         harness.send_heartbeats(191..=200);
@@ -379,7 +379,7 @@ fn keep_slices_of_aggregator_that_sites_cannot_dial_while_its_link_is_full() {
             harness.send_heartbeats([3]);
             harness.set_silence(1, &[1, 2], elapsed_ms);
             for (index, Script { progress, .. }) in harness.scripts.iter_mut().enumerate() {
-                (progress.leases.is_receiving, progress.leases.total_rate) =
+                (progress.wait_report.is_receiving, progress.wait_report.total_rate) =
                     (true, if index == 1 { total_rate } else { 1000 });
             }
         });
@@ -394,8 +394,8 @@ fn keep_slices_of_idle_aggregator_while_sites_cannot_dial_one_that_receives() {
         harness.run_scripted(60, |harness, elapsed_ms| {
             (1..=3).for_each(|site| _ = harness.poll_site(site, build_unreachable_report(indexes)));
             harness.set_silence(1, &[1, 2, 3], elapsed_ms);
-            let leases = &mut harness.scripts[2].progress.leases;
-            (leases.is_receiving, leases.total_rate) = (true, 1000);
+            let wait_report = &mut harness.scripts[2].progress.wait_report;
+            (wait_report.is_receiving, wait_report.total_rate) = (true, 1000);
         });
         assert_eq!((harness.list_drops(), harness.has_moved_slices()), (vec![], has_moved));
     }

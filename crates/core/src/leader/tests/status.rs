@@ -97,7 +97,7 @@ fn give_no_estimate_while_no_aggregator_receives() {
         [(100, true, Some(5000)), (50, true, Some(10_000)), (1, false, None), (0, true, None)]
     {
         let progress = &mut harness.scripts[0].progress;
-        (progress.remaining_bytes, progress.leases.total_rate, progress.leases.is_receiving) =
+        (progress.remaining_bytes, progress.wait_report.total_rate, progress.wait_report.is_receiving) =
             (500, total_rate, is_receiving);
         harness.run_for(REPORT_INTERVAL_MS);
         assert_eq!(harness.get_status().live_round.unwrap().remaining_ms, expected);

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use shardfold_core::error::{Error, ErrorCode, Result};
+
+use crate::error::{Error, ErrorCode, Result};
 
 /// Largest first.
 const SIZE_UNITS: [(&str, u64); 11] = [

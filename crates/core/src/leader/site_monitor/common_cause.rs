@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, VecDeque};
 use super::{Review, SiteRecord};
 use crate::ids::SiteId;
 use crate::leader::aggregators::{Aggregator, AggregatorIndex};
-use crate::lease::{REPLY_TIMEOUT, are_others_responsive};
 use crate::protocol::report::RoundProgress;
+use crate::site_waits::{REPLY_TIMEOUT, are_others_responsive};
 
 /// The timeout is this many times longer while the cluster may be the cause of a silence.
 pub(super) const COMMON_DELAY_FACTOR: u64 = 4;
@@ -65,7 +65,7 @@ impl DelayFactors {
 /// Returns whether `aggregator` misses most of its sites, leaving out `lost_sites`, from which no node receives. Those are
 /// in ID order, and an outage of consecutive IDs can fill its whole site range.
 fn misses_live_sites(aggregator: &Aggregator, lost_sites: &[SiteId]) -> bool {
-    let Some(RoundProgress { leases: report, .. }) = aggregator.get_active_progress() else { return false };
+    let Some(RoundProgress { wait_report: report, .. }) = aggregator.get_active_progress() else { return false };
     let lost_count = aggregator.site_range.as_ref().map_or(0, |range| {
         lost_sites.partition_point(|site| site <= range.end()) - lost_sites.partition_point(|site| site < range.start())
     });

@@ -1,6 +1,6 @@
-//! An aggregator's clocks: for how long it has waited for each site's requested bytes, and each site's silence.
+//! An aggregator's wait times: for how long it has waited for each site's requested bytes, and each site's silence.
 //!
-//! They last for the round, so neither a site's restart nor a change of leader resets them. `leader::leases` compares
+//! They last for the round, so neither a site's restart nor a change of leader resets them. `leader::site_monitor` compares
 //! them with the deadline and the site timeout.
 
 use std::collections::BTreeMap;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::ids::SiteId;
 use crate::protocol::data::{OPENING_ROUND_TRIP_COUNT, PING_INTERVAL_MS};
-use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS, REPORT_INTERVAL_MS, SiteWait};
+use crate::protocol::report::{MIN_REPORTED_WAIT_MS, REPORT_INTERVAL_MS, SiteWait, WaitReport};
 
 /// A working connection delivers a payload or a pong within this time.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_millis(2 * PING_INTERVAL_MS);
@@ -18,10 +18,6 @@ const REPORTED_SILENT_COUNT: usize = 128;
 const REPORTED_SITE_COUNT: usize = 8;
 /// One site's slow path raises the timeout of all, so it may not raise it beyond the default `site_timeout`.
 const MAX_RECONNECTION_TIME: Duration = Duration::from_secs(30);
-/// The fewest current sites whose median shows the present rate of the aggregator's link.
-const MIN_COMPARED_SITE_COUNT: usize = 3;
-/// A pong that exceeds its site's lowest round trip by more than this may have waited in a queue.
-const MAX_PROMPT_DELAY: Duration = Duration::from_millis(20);
 /// The time constant of `RecentRate`.
 const RECENT_SECONDS: f64 = 5.0;
 
@@ -50,7 +46,7 @@ impl Demand {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct LeaseTick {
+pub struct WaitTick {
     /// The time since the last tick, without the aggregator's own pauses.
     pub elapsed: Duration,
     /// The bytes that arrived in it, unfinished blocks and copies included.
@@ -81,34 +77,27 @@ impl RecentRate {
 }
 
 #[derive(Default)]
-struct Lease {
+struct WaitState {
     /// When it last completed a payload or a pong.
     responded_at: Option<Duration>,
     fragment_at: Option<Duration>,
     /// How long a new connection would have taken on its path at `fragment_at`.
     reconnection_time: Duration,
-    was_last_pong_prompt: bool,
-    /// When its last pong arrived, if that and the one before were prompt. One alone may follow a sender's backoff.
-    prompt_at: Option<Duration>,
-    /// It has been behind the median site, so its rate says nothing about the cluster's links.
-    has_lagged: bool,
     silent_time: Duration,
     peak_silent_time: Duration,
     wait_time: Duration,
     /// The part of `wait_time` before it first held credit on a connection.
     setup_time: Duration,
-    /// `wait_time`, with each moment divided among the sites that were awaited then.
-    shared_time: Duration,
     delivered_bytes: u64,
-    /// `LeaseTick::share_bytes` when the site was first needed. All further bytes are resends.
+    /// `WaitTick::share_bytes` when the site was first needed. All further bytes are resends.
     share_bytes: u64,
     /// Over the time for which it was connected and awaited.
     recent_rate: RecentRate,
 }
 
-/// The leases of one round on one aggregator.
+/// One aggregator's waits for the sites of one round.
 #[derive(Default)]
-pub struct LeaseTable {
+pub struct WaitTracker {
     now: Duration,
     /// When any bytes last arrived.
     received_at: Option<Duration>,
@@ -120,41 +109,38 @@ pub struct LeaseTable {
     total_rate: RecentRate,
     /// The mean number of senders over the time of `total_rate`. Its `bytes` are the senders' seconds.
     recent_sender_count: RecentRate,
-    leases: BTreeMap<SiteId, Lease>,
+    states: BTreeMap<SiteId, WaitState>,
     demands: Vec<Demand>,
 }
 
-impl LeaseTable {
-    /// `delay` is the part of its round trip above the site's lowest.
-    pub fn record_pong(&mut self, site: SiteId, delay: Duration) {
-        let (lease, is_prompt) = (self.leases.entry(site).or_default(), delay <= MAX_PROMPT_DELAY);
-        let was_prompt = std::mem::replace(&mut lease.was_last_pong_prompt, is_prompt);
-        (lease.responded_at, lease.prompt_at) = (Some(self.now), (is_prompt && was_prompt).then_some(self.now));
+impl WaitTracker {
+    pub fn record_pong(&mut self, site: SiteId) {
+        self.states.entry(site).or_default().responded_at = Some(self.now);
     }
 
     /// Records bytes of a payload that is still incomplete. On a slow link, one block can take longer than any timeout.
     /// `path_timeout` bounds a round trip of the connection, with a retransmission.
     pub fn record_fragment(&mut self, site: SiteId, path_timeout: Duration) {
-        let lease = self.leases.entry(site).or_default();
-        lease.reconnection_time = path_timeout * OPENING_ROUND_TRIP_COUNT.into();
-        self.reconnection_time = self.reconnection_time.max(lease.reconnection_time);
-        (lease.fragment_at, lease.silent_time) = (Some(self.now), Duration::ZERO);
+        let state = self.states.entry(site).or_default();
+        state.reconnection_time = path_timeout * OPENING_ROUND_TRIP_COUNT.into();
+        self.reconnection_time = self.reconnection_time.max(state.reconnection_time);
+        (state.fragment_at, state.silent_time) = (Some(self.now), Duration::ZERO);
     }
 
     /// `byte_count` is the uncompressed size of a block or of masked lanes, whether resent or not.
     pub fn record_payload(&mut self, site: SiteId, byte_count: u64) {
-        let lease = self.leases.entry(site).or_default();
-        lease.delivered_bytes += byte_count;
-        lease.recent_rate.bytes += byte_count as f64;
-        (lease.responded_at, lease.silent_time) = (Some(self.now), Duration::ZERO);
+        let state = self.states.entry(site).or_default();
+        state.delivered_bytes += byte_count;
+        state.recent_rate.bytes += byte_count as f64;
+        (state.responded_at, state.silent_time) = (Some(self.now), Duration::ZERO);
         self.total_rate.bytes += byte_count as f64;
         (self.delivered_at, self.max_payload_bytes) = (Some(self.now), self.max_payload_bytes.max(byte_count));
     }
 
-    pub fn advance_time(&mut self, tick: LeaseTick, demands: Vec<Demand>) {
+    pub fn advance_time(&mut self, tick: WaitTick, demands: Vec<Demand>) {
         // An aggregator that was cut off from the leader has waited for sites that had been told to disconnect.
         if tick.share_bytes == 0 {
-            self.leases.clear();
+            self.states.clear();
         }
         self.now += tick.elapsed;
         self.received_at = if tick.ingress_bytes > 0 { Some(self.now) } else { self.received_at };
@@ -164,86 +150,67 @@ impl LeaseTable {
         self.recent_sender_count.advance_time(tick.elapsed);
         // The last senders in a draining queue have shared the recent bytes with those before them.
         let mean_rate = self.total_rate.compute_rate(0) / sender_count.max(self.recent_sender_count.compute_rate(0));
-        let awaited_count = demands.iter().filter(|demand| demand.is_awaited).count();
         for demand in &demands {
-            let lease = self.leases.entry(demand.site).or_default();
-            if lease.share_bytes == 0 {
-                lease.share_bytes = tick.share_bytes;
+            let state = self.states.entry(demand.site).or_default();
+            if state.share_bytes == 0 {
+                state.share_bytes = tick.share_bytes;
             }
             if !demand.is_awaited {
-                lease.silent_time = Duration::ZERO;
+                state.silent_time = Duration::ZERO;
                 continue;
             }
-            lease.silent_time += tick.elapsed;
-            lease.peak_silent_time = lease.peak_silent_time.max(lease.silent_time);
+            state.silent_time += tick.elapsed;
+            state.peak_silent_time = state.peak_silent_time.max(state.silent_time);
             if demand.is_connected {
-                lease.recent_rate.advance_time(tick.elapsed);
+                state.recent_rate.advance_time(tick.elapsed);
             }
             // The aggregator's limit does not explain a rate far below that of the other senders.
             let is_throttled = tick.is_throttled
                 && demand.is_connected
-                && 2.0 * lease.recent_rate.compute_rate(self.max_payload_bytes) >= mean_rate;
+                && 2.0 * state.recent_rate.compute_rate(self.max_payload_bytes) >= mean_rate;
             if !is_throttled {
-                lease.wait_time += tick.elapsed;
-                lease.shared_time += tick.elapsed / awaited_count as u32;
+                state.wait_time += tick.elapsed;
             }
-            if lease.recent_rate.seconds == 0.0 {
-                lease.setup_time = lease.wait_time;
+            if state.recent_rate.seconds == 0.0 {
+                state.setup_time = state.wait_time;
             }
         }
         self.demands = demands;
-        if self.now.as_secs() > (self.now - tick.elapsed).as_secs() {
-            for wait in self.select_reported_waits(self.build_waits()).into_iter().filter(SiteWait::is_behind) {
-                self.leases.entry(wait.site).or_default().has_lagged = true;
-            }
-        }
     }
 
     fn is_recent(&self, time: Option<Duration>) -> bool {
         time.is_some_and(|time| self.now - time <= REPLY_TIMEOUT)
     }
 
-    /// Returns the seconds for each byte of the median site. Of two, the faster counts. Sites that have disconnected may
-    /// have sent over faster links, so the median of three or more current sites that have not lagged applies
-    /// if it is higher.
-    fn compute_median_cost(&self, get_time: fn(&Lease) -> Duration) -> Option<f64> {
-        let find_median = |leases: &mut dyn Iterator<Item = &Lease>, min_count: usize| {
-            let senders = leases.filter(|lease| lease.delivered_bytes > 0);
-            let mut costs: Vec<f64> =
-                senders.map(|lease| get_time(lease).as_secs_f64() / lease.delivered_bytes as f64).collect();
-            let index = (costs.len() >= min_count).then(|| (costs.len() - 1) / 2)?;
-            Some(*costs.select_nth_unstable_by(index, f64::total_cmp).1)
-        };
-        let current = self.demands.iter().map(|demand| &self.leases[&demand.site]);
-        let current_cost = find_median(&mut current.filter(|lease| !lease.has_lagged), MIN_COMPARED_SITE_COUNT);
-        Some(find_median(&mut self.leases.values(), 1)?.max(current_cost.unwrap_or(0.0)))
+    /// Returns the seconds for each byte of the median site. Of two, the faster counts.
+    fn compute_median_cost(&self) -> Option<f64> {
+        let senders = self.states.values().filter(|state| state.delivered_bytes > 0);
+        let mut costs: Vec<f64> =
+            senders.map(|state| state.wait_time.as_secs_f64() / state.delivered_bytes as f64).collect();
+        let index = costs.len().checked_sub(1)? / 2;
+        Some(*costs.select_nth_unstable_by(index, f64::total_cmp).1)
     }
 
     /// Returns one for each awaited site.
     fn build_waits(&self) -> Vec<SiteWait> {
-        let median_costs =
-            self.compute_median_cost(|lease| lease.wait_time).zip(self.compute_median_cost(|lease| lease.shared_time));
+        let median_cost = self.compute_median_cost();
         let build_wait = |&Demand { site, is_connected, remaining_bytes, .. }: &Demand| {
-            let lease = &self.leases[&site];
-            let (wait_ms, total_bytes) = (lease.wait_time.as_millis() as u64, lease.delivered_bytes + remaining_bytes);
-            let sent_bytes = lease.delivered_bytes + self.max_payload_bytes;
-            // On a full link, a site takes longer in proportion to the number that send at the same time.
-            let concurrency = lease.wait_time.div_duration_f64(lease.shared_time);
-            let median_cost = median_costs.map(|(wait_cost, shared_cost)| wait_cost.max(shared_cost * concurrency));
+            let state = &self.states[&site];
+            let (wait_ms, total_bytes) = (state.wait_time.as_millis() as u64, state.delivered_bytes + remaining_bytes);
+            let sent_bytes = state.delivered_bytes + self.max_payload_bytes;
             // A wait for the targets or for a handshake says nothing about the site's rate.
-            let median_seconds = median_cost.map(|cost| lease.setup_time.as_secs_f64() + cost * sent_bytes as f64);
+            let median_seconds = median_cost.map(|cost| state.setup_time.as_secs_f64() + cost * sent_bytes as f64);
             SiteWait {
                 site,
                 is_connected,
-                silent_ms: lease.silent_time.as_millis() as u64,
-                peak_silent_ms: lease.peak_silent_time.as_millis() as u64,
+                silent_ms: state.silent_time.as_millis() as u64,
+                peak_silent_ms: state.peak_silent_time.as_millis() as u64,
                 wait_ms,
                 median_ms: median_seconds.map_or(wait_ms, |seconds| (1000.0 * seconds).round() as u64),
-                setup_ms: lease.setup_time.as_millis() as u64,
                 sent_bytes,
                 remaining_bytes: total_bytes.saturating_sub(sent_bytes),
-                recent_rate: lease.recent_rate.compute_rate(0) as u64,
-                resend_fraction: total_bytes.saturating_sub(lease.share_bytes) as f32 / lease.share_bytes.max(1) as f32,
+                recent_rate: state.recent_rate.compute_rate(0) as u64,
+                resend_fraction: total_bytes.saturating_sub(state.share_bytes) as f32 / state.share_bytes.max(1) as f32,
             }
         };
         self.demands.iter().filter(|demand| demand.is_awaited).map(build_wait).collect()
@@ -255,8 +222,9 @@ impl LeaseTable {
             .filter(|wait| wait.silent_ms.max(wait.wait_ms) >= MIN_REPORTED_WAIT_MS)
             .partition(|wait| wait.silent_ms >= MIN_REPORTED_WAIT_MS);
         if senders.len() > 2 * REPORTED_SITE_COUNT {
-            let (_, _, others) = senders
-                .select_nth_unstable_by_key(REPORTED_SITE_COUNT - 1, |wait| std::cmp::Reverse(wait.get_lag_ms()));
+            let (_, _, others) = senders.select_nth_unstable_by_key(REPORTED_SITE_COUNT - 1, |wait| {
+                std::cmp::Reverse(wait.wait_ms.saturating_sub(wait.median_ms))
+            });
             let report_index = (self.now.as_millis() as u64 / REPORT_INTERVAL_MS) as usize;
             others.sort_unstable_by_key(|wait| wait.site);
             others.rotate_left(report_index * REPORTED_SITE_COUNT % others.len());
@@ -268,23 +236,19 @@ impl LeaseTable {
         listed
     }
 
-    pub fn build_report(&self) -> LeaseReport {
+    pub fn build_report(&self) -> WaitReport {
         let count_demands = |predicate: &dyn Fn(&Demand) -> bool| self.demands.iter().filter(|d| predicate(d)).count();
-        let leases = self.demands.iter().map(|demand| (demand, &self.leases[&demand.site]));
+        let states = self.demands.iter().map(|demand| (demand, &self.states[&demand.site]));
         let live: Vec<_> =
-            leases.filter(|(_, lease)| self.is_recent(lease.responded_at.max(lease.fragment_at))).collect();
+            states.filter(|(_, state)| self.is_recent(state.responded_at.max(state.fragment_at))).collect();
         let runs = live.chunk_by(|(left, _), (right, _)| left.member_index + 1 == right.member_index);
-        let responsive_count = live.iter().filter(|(_, lease)| self.is_recent(lease.responded_at)).count();
+        let responsive_count = live.iter().filter(|(_, state)| self.is_recent(state.responded_at)).count();
         let are_others_served = self.is_recent(self.delivered_at)
             && are_others_responsive(responsive_count, count_demands(&|demand| demand.is_connected));
         let waits = self.build_waits();
-        // Sites that have finished stay in the median while they are connected, so a slowed link makes all others slow.
-        let has_idle_site = count_demands(&|demand| demand.is_connected && !demand.is_awaited) > 0;
-        let compared_count = waits.iter().filter(|wait| !(has_idle_site && wait.is_slow())).count();
-        let is_queue_empty = live.iter().any(|(demand, lease)| !demand.is_awaited && self.is_recent(lease.prompt_at));
-        let delayed = live.iter().filter(|(_, lease)| self.is_recent(lease.fragment_at));
-        let current_reconnection_time = delayed.map(|(_, lease)| lease.reconnection_time).max().unwrap_or_default();
-        LeaseReport {
+        let delayed = live.iter().filter(|(_, state)| self.is_recent(state.fragment_at));
+        let current_reconnection_time = delayed.map(|(_, state)| state.reconnection_time).max().unwrap_or_default();
+        WaitReport {
             expected_count: self.demands.len() as u32,
             responsive_count: responsive_count as u32,
             responsive_ranges: runs.map(|run| (run[0].0.site, run[run.len() - 1].0.site)).collect(),
@@ -292,18 +256,11 @@ impl LeaseTable {
             total_rate: if self.now.is_zero() { 0 } else { self.total_rate.compute_rate(0) as u64 },
             is_receiving: self.is_recent(self.received_at),
             is_congested: self.is_recent(self.received_at) && !are_others_served,
-            is_link_suspect: compared_count < MIN_COMPARED_SITE_COUNT && !is_queue_empty,
+            is_link_suspect: true,
             reconnection_ms: self.reconnection_time.min(MAX_RECONNECTION_TIME).as_millis() as u64,
             current_reconnection_ms: current_reconnection_time.as_millis() as u64,
             waits: self.select_reported_waits(waits),
         }
-    }
-}
-
-impl SiteWait {
-    /// Returns how much longer the site has taken than the median site.
-    pub(crate) fn get_lag_ms(&self) -> u64 {
-        self.wait_ms.saturating_sub(self.median_ms)
     }
 }
 
@@ -313,23 +270,24 @@ mod tests {
 
     use super::*;
 
-    const TICK: LeaseTick =
-        LeaseTick { elapsed: Duration::from_millis(50), ingress_bytes: 0, share_bytes: 100_000, is_throttled: false };
+    const TICK: WaitTick =
+        WaitTick { elapsed: Duration::from_millis(50), ingress_bytes: 0, share_bytes: 100_000, is_throttled: false };
 
     /// Site `i` sends `payload_bytes[i]` in each tick. It is silent for `Some(0)`, and only answers pings for `None`.
-    fn run_for(table: &mut LeaseTable, duration_ms: u64, payload_bytes: &[Option<u64>], tick: LeaseTick) {
+    fn run_for(tracker: &mut WaitTracker, duration_ms: u64, payload_bytes: &[Option<u64>], tick: WaitTick) {
         let sites = || (0..).map(SiteId).zip(payload_bytes);
         let ingress_bytes = tick.ingress_bytes + payload_bytes.iter().flatten().sum::<u64>();
         for _ in 0..duration_ms / 50 {
             for (site, bytes) in sites() {
                 match bytes {
-                    None => table.record_pong(site, Duration::ZERO),
+                    None => tracker.record_pong(site),
                     Some(0) => {}
-                    Some(byte_count) => table.record_payload(site, *byte_count),
+                    Some(byte_count) => tracker.record_payload(site, *byte_count),
                 }
             }
             let build_demand = |(site, bytes): (SiteId, &Option<u64>)| {
-                let remaining_bytes = tick.share_bytes - table.leases.get(&site).map_or(0, |l| l.delivered_bytes);
+                let remaining_bytes =
+                    tick.share_bytes - tracker.states.get(&site).map_or(0, |state| state.delivered_bytes);
                 Demand {
                     site,
                     member_index: site.0 as usize,
@@ -338,18 +296,18 @@ mod tests {
                     remaining_bytes,
                 }
             };
-            table.advance_time(LeaseTick { ingress_bytes, ..tick }, sites().map(build_demand).collect());
+            tracker.advance_time(WaitTick { ingress_bytes, ..tick }, sites().map(build_demand).collect());
         }
     }
 
     #[test]
     fn report_the_slowest_sites_always_and_the_others_in_rotation() {
-        let (mut table, mut reported_sites) = (LeaseTable::default(), BTreeSet::new());
+        let (mut tracker, mut reported_sites) = (WaitTracker::default(), BTreeSet::new());
         let payload_bytes: Vec<_> = (1..=40).map(Some).collect();
-        run_for(&mut table, 10_000, &payload_bytes, TICK);
+        run_for(&mut tracker, 10_000, &payload_bytes, TICK);
         for _ in 0..4 {
-            run_for(&mut table, REPORT_INTERVAL_MS, &payload_bytes, TICK);
-            let sites: BTreeSet<_> = table.build_report().waits.iter().map(|wait| wait.site.0).collect();
+            run_for(&mut tracker, REPORT_INTERVAL_MS, &payload_bytes, TICK);
+            let sites: BTreeSet<_> = tracker.build_report().waits.iter().map(|wait| wait.site.0).collect();
             assert!(sites.len() == 16 && (0..8).all(|site| sites.contains(&site)), "{sites:?}");
             reported_sites.extend(sites);
         }
@@ -358,100 +316,80 @@ mod tests {
 
     #[test]
     fn run_the_clock_across_disconnections_and_only_while_bytes_are_outstanding() {
-        let mut table = LeaseTable::default();
-        run_for(&mut table, 2000, &[Some(10), Some(100), Some(100)], TICK);
+        let mut tracker = WaitTracker::default();
+        run_for(&mut tracker, 2000, &[Some(10), Some(100), Some(100)], TICK);
         let demand =
             Demand { site: SiteId(0), member_index: 0, is_connected: false, is_awaited: true, remaining_bytes: 1 };
-        (0..60).for_each(|_| table.advance_time(TICK, vec![demand]));
-        run_for(&mut table, 60_000, &[None; 3], TICK);
-        run_for(&mut table, 1000, &[Some(10), None, None], TICK);
-        let wait = table.build_report().waits[0];
+        (0..60).for_each(|_| tracker.advance_time(TICK, vec![demand]));
+        run_for(&mut tracker, 60_000, &[None; 3], TICK);
+        run_for(&mut tracker, 1000, &[Some(10), None, None], TICK);
+        let wait = tracker.build_report().waits[0];
         assert_eq!((wait.wait_ms, wait.silent_ms, wait.median_ms), (6000, 50, 350));
     }
 
     #[test]
     fn end_the_silence_but_not_the_wait_with_a_fragment() {
-        let mut table = LeaseTable::default();
+        let mut tracker = WaitTracker::default();
         for _ in 0..20 {
-            table.record_fragment(SiteId(0), Duration::ZERO);
-            run_for(&mut table, 1000, &[Some(0)], TICK);
+            tracker.record_fragment(SiteId(0), Duration::ZERO);
+            run_for(&mut tracker, 1000, &[Some(0)], TICK);
         }
-        let LeaseReport { responsive_ranges, waits, .. } = table.build_report();
+        let WaitReport { responsive_ranges, waits, .. } = tracker.build_report();
         assert_eq!((responsive_ranges.len(), waits[0].silent_ms, waits[0].wait_ms), (1, 1000, 20_000));
     }
 
     #[test]
     fn report_the_current_reconnection_time_only_while_a_pong_is_overdue() {
-        let mut table = LeaseTable::default();
-        table.record_fragment(SiteId(0), Duration::from_secs(20));
+        let mut tracker = WaitTracker::default();
+        tracker.record_fragment(SiteId(0), Duration::from_secs(20));
         for (elapsed_ms, expected_ms) in [(1000, 60_000), (2000, 0)] {
-            run_for(&mut table, elapsed_ms, &[Some(10)], TICK);
-            assert_eq!(table.build_report().current_reconnection_ms, expected_ms);
+            run_for(&mut tracker, elapsed_ms, &[Some(10)], TICK);
+            assert_eq!(tracker.build_report().current_reconnection_ms, expected_ms);
         }
     }
 
     #[test]
     fn report_a_bounded_reconnection_time_for_the_slowest_path() {
-        let mut table = LeaseTable::default();
+        let mut tracker = WaitTracker::default();
         for (path_seconds, expected_ms) in [(4, 12_000), (1, 12_000), (60, 30_000)] {
-            table.record_fragment(SiteId(0), Duration::from_secs(path_seconds));
-            assert_eq!(table.build_report().reconnection_ms, expected_ms);
+            tracker.record_fragment(SiteId(0), Duration::from_secs(path_seconds));
+            assert_eq!(tracker.build_report().reconnection_ms, expected_ms);
         }
     }
 
     #[test]
     fn stop_only_the_clocks_of_sites_that_the_aggregator_throttles() {
-        let mut table = LeaseTable::default();
-        run_for(&mut table, 20_000, &[Some(1), Some(100), Some(100)], LeaseTick { is_throttled: true, ..TICK });
-        let waits = table.build_report().waits;
+        let mut tracker = WaitTracker::default();
+        run_for(&mut tracker, 20_000, &[Some(1), Some(100), Some(100)], WaitTick { is_throttled: true, ..TICK });
+        let waits = tracker.build_report().waits;
         assert!(matches!(waits[..], [SiteWait { site: SiteId(0), wait_ms: 19_500.., .. }]), "{waits:?}");
     }
 
     #[test]
     fn stop_the_clock_of_the_last_site_in_the_queue_of_a_throttled_aggregator() {
-        let (mut table, tick) = (LeaseTable::default(), LeaseTick { is_throttled: true, ..TICK });
+        let (mut tracker, tick) = (WaitTracker::default(), WaitTick { is_throttled: true, ..TICK });
         for _ in 0..50 {
-            run_for(&mut table, 200, &[vec![Some(0)], vec![Some(100); 8]].concat(), tick);
-            run_for(&mut table, 150, &[vec![Some(0)], vec![None; 8]].concat(), tick);
-            run_for(&mut table, 50, &[vec![Some(400)], vec![None; 8]].concat(), tick);
+            run_for(&mut tracker, 200, &[vec![Some(0)], vec![Some(100); 8]].concat(), tick);
+            run_for(&mut tracker, 150, &[vec![Some(0)], vec![None; 8]].concat(), tick);
+            run_for(&mut tracker, 50, &[vec![Some(400)], vec![None; 8]].concat(), tick);
         }
-        let wait_time = table.leases[&SiteId(0)].wait_time;
+        let wait_time = tracker.states[&SiteId(0)].wait_time;
         assert!(wait_time < Duration::from_millis(400), "the clock ran for {wait_time:?}, beyond the first block");
     }
 
     #[test]
-    fn compare_with_the_current_sites_after_the_links_slow_down() {
-        for (current_count, is_slow) in [(2, true), (3, false)] {
-            let mut table = LeaseTable::default();
-            run_for(&mut table, 2000, &[vec![None; 3], vec![Some(100); 5]].concat(), TICK);
-            run_for(&mut table, 20_000, &vec![Some(10); current_count], TICK);
-            let waits = table.build_report().waits;
-            assert!(waits.len() == current_count && waits.iter().all(|wait| wait.is_slow() == is_slow), "{waits:?}");
-        }
-    }
-
-    #[test]
-    fn compare_sites_that_have_lagged_with_those_that_have_finished() {
-        let mut table = LeaseTable::default();
-        run_for(&mut table, 5000, &[vec![Some(10); 3], vec![Some(100); 5]].concat(), TICK);
-        run_for(&mut table, 20_000, &[Some(10); 3], TICK);
-        let waits = table.build_report().waits;
-        assert!(waits.len() == 3 && waits.iter().all(SiteWait::is_slow), "{waits:?}");
-    }
-
-    #[test]
     fn report_the_ranges_of_the_sites_that_send_payloads_or_pongs() {
-        let mut table = LeaseTable::default();
-        run_for(&mut table, 3000, &[Some(10), None, Some(0), None, Some(0)], TICK);
-        assert_eq!(table.build_report().responsive_ranges, [(SiteId(0), SiteId(1)), (SiteId(3), SiteId(3))]);
+        let mut tracker = WaitTracker::default();
+        run_for(&mut tracker, 3000, &[Some(10), None, Some(0), None, Some(0)], TICK);
+        assert_eq!(tracker.build_report().responsive_ranges, [(SiteId(0), SiteId(1)), (SiteId(3), SiteId(3))]);
     }
 
     #[test]
     fn count_the_bytes_of_an_added_slice_as_resends() {
-        let mut table = LeaseTable::default();
+        let mut tracker = WaitTracker::default();
         for (share_bytes, expected_fraction) in [(100_000, 0.0), (150_000, 0.5), (50_000, 0.0)] {
-            run_for(&mut table, 1000, &[Some(10)], LeaseTick { share_bytes, ..TICK });
-            assert_eq!(table.build_report().waits[0].resend_fraction, expected_fraction);
+            run_for(&mut tracker, 1000, &[Some(10)], WaitTick { share_bytes, ..TICK });
+            assert_eq!(tracker.build_report().waits[0].resend_fraction, expected_fraction);
         }
     }
 
@@ -465,9 +403,9 @@ mod tests {
             (&[Some(0), Some(0), Some(0), Some(100)], 0, true),
         ];
         for (payload_bytes, ingress_bytes, is_congested) in cases {
-            let mut table = LeaseTable::default();
-            run_for(&mut table, 20_000, payload_bytes, LeaseTick { ingress_bytes, ..TICK });
-            let report = table.build_report();
+            let mut tracker = WaitTracker::default();
+            run_for(&mut tracker, 20_000, payload_bytes, WaitTick { ingress_bytes, ..TICK });
+            let report = tracker.build_report();
             assert_eq!((report.waits[0].silent_ms, report.is_congested), (20_000, is_congested), "{payload_bytes:?}");
         }
     }

@@ -6,8 +6,8 @@ use super::common_cause::{COMMON_DELAY_FACTOR, DelayFactors, MIN_GROUP_SITE_COUN
 use super::{DropCause, Limits, Observation, Review, SiteMonitor, SiteRecord, iterate_current_reports};
 use crate::error::ErrorCode;
 use crate::ids::SiteId;
-use crate::lease::REPLY_TIMEOUT;
 use crate::protocol::report::MIN_REPORTED_WAIT_MS;
+use crate::site_waits::REPLY_TIMEOUT;
 
 /// The least `site_timeout` for a site from which no node receives. A healthy site loses a few seconds to each lost poll.
 const MIN_ABSENT_TIMEOUT_MS: u64 = 5000;
@@ -73,7 +73,8 @@ impl Review<'_> {
     /// and TCP can then delay even its handshakes for so long that no node has measured its own round trip.
     fn compute_queue_factor(&self) -> u64 {
         let reports = iterate_current_reports(self.aggregators, self.clock.get_now());
-        let reconnection_ms = reports.map(|(_, progress)| progress.leases.current_reconnection_ms).max().unwrap_or(0);
+        let reconnection_ms =
+            reports.map(|(_, progress)| progress.wait_report.current_reconnection_ms).max().unwrap_or(0);
         reconnection_ms.div_ceil(self.limits.get_timeout_ms()).clamp(1, COMMON_DELAY_FACTOR)
     }
 
@@ -108,7 +109,7 @@ impl Review<'_> {
 
     fn is_site_responsive(&self, site: SiteId) -> bool {
         iterate_current_reports(self.aggregators, self.clock.get_now()).any(|(_, progress)| {
-            let ranges = &progress.leases.responsive_ranges;
+            let ranges = &progress.wait_report.responsive_ranges;
             ranges.get(ranges.partition_point(|&(_, last)| last < site)).is_some_and(|&(first, _)| first <= site)
         })
     }

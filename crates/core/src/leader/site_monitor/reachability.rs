@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{FEW_SITES_DIVISOR, Limits, SiteMonitor, SiteRecord};
 use crate::ids::{NodeName, SiteId};
 use crate::leader::aggregators::{Aggregator, AggregatorIndex, Aggregators, PARTITION_TIMEOUT_MS};
-use crate::lease::are_others_responsive;
 use crate::protocol::control::LONG_POLL_MS;
 use crate::protocol::report::SiteReport;
+use crate::site_waits::are_others_responsive;
 
 impl SiteRecord {
     /// A site cannot see a loss beyond a proxy, a gateway or another rank. If it has sent all that it could, and an
@@ -109,7 +109,8 @@ pub(super) fn exclude_unreachable_aggregators(
     let mut path_failures = collect_path_failures(records, aggregators, limits, now);
     for (index, aggregator) in aggregators.iterate_entries_mut() {
         let site_count = path_failures.get(&index).map_or(0, |failures| failures.site_ages_ms.len());
-        let expected_count = aggregator.progress.as_ref().map_or(records.len(), |p| p.leases.expected_count as usize);
+        let expected_count =
+            aggregator.progress.as_ref().map_or(records.len(), |p| p.wait_report.expected_count as usize);
         aggregator.is_unreachable_for_most_sites = 2 * site_count > expected_count;
     }
     path_failures.retain(|&index, _| aggregators[index].can_own());
@@ -117,14 +118,16 @@ pub(super) fn exclude_unreachable_aggregators(
     let are_others_reached = are_others_responsive(working_count - path_failures.len(), working_count);
     let min_peer_count = if aggregators.count_matching(Aggregator::can_store) > 2 { 2 } else { 1 };
     let is_any_receiving = aggregators.is_any_receiving();
-    let median_rate = aggregators.compute_median(|_, progress| Some(progress.leases.total_rate as f64)).unwrap_or(0.0);
+    let median_rate =
+        aggregators.compute_median(|_, progress| Some(progress.wait_report.total_rate as f64)).unwrap_or(0.0);
     let (mut suspected_aggregators, mut timeouts) = (BTreeSet::new(), Vec::new());
     for (index, PathFailures { mut site_ages_ms, loss_age_ms, repeated_loss_count, mut peer_ages_ms }) in path_failures
     {
         let aggregator = &aggregators[index];
-        let leases = aggregator.progress.as_ref().map(|progress| &progress.leases);
-        let is_reached = leases.is_none_or(|leases| leases.responsive_count > 0 || leases.expected_count == 0);
-        let expected_count = leases.map_or(0, |leases| leases.expected_count as usize);
+        let wait_report = aggregator.progress.as_ref().map(|progress| &progress.wait_report);
+        let is_reached =
+            wait_report.is_none_or(|wait_report| wait_report.responsive_count > 0 || wait_report.expected_count == 0);
+        let expected_count = wait_report.map_or(0, |wait_report| wait_report.expected_count as usize);
         let min_site_count =
             expected_count.div_ceil(FEW_SITES_DIVISOR).max(1 + usize::from(is_reached || repeated_loss_count > 0));
         let failures = [

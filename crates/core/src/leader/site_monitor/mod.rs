@@ -1,23 +1,25 @@
-//! Decides which sites are dropped and which aggregators are unreachable, from the aggregators' clocks (`core::lease`)
+//! Decides which sites are dropped and which aggregators are unreachable, from the aggregators' waits (`core::site_waits`)
 //! and the sites' heartbeats.
 
 mod common_cause;
 mod deadline;
 mod reachability;
 mod silence;
+mod stragglers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::common_cause::RecentReturns;
-use self::deadline::select_conclusive;
+use self::deadline::LaggingSites;
+use self::stragglers::Delays;
 use super::aggregators::{AggregatorIndex, Aggregators};
 use super::clock::Clock;
 use crate::cluster::{ClusterState, Round};
 use crate::error::{Error, ErrorCode};
 use crate::ids::{SiteId, UnixMillis};
 use crate::protocol::control::LONG_POLL_MS;
-use crate::protocol::report::{LeaseReport, MIN_REPORTED_WAIT_MS, RoundProgress, SiteReport, SiteWait};
-use crate::protocol::view::{SiteOutcome, Straggler};
+use crate::protocol::report::{RoundProgress, SiteReport, SiteWait, WaitReport};
+use crate::protocol::view::SiteOutcome;
 
 /// The failures of fewer than one in this many sites count as their own.
 const FEW_SITES_DIVISOR: usize = 4;
@@ -34,7 +36,7 @@ pub fn compute_site_poll_ms(state: &ClusterState) -> u64 {
 
 /// Raises a `site_timeout` within which a live site may be unable to reconnect.
 pub(super) fn compute_site_timeout_ms(state: &ClusterState, aggregators: &Aggregators) -> u64 {
-    let reconnection_ms = aggregators.iterate_meters().map(|(_, progress)| progress.leases.reconnection_ms).max();
+    let reconnection_ms = aggregators.iterate_meters().map(|(_, progress)| progress.wait_report.reconnection_ms).max();
     reconnection_ms.unwrap_or(0).max(state.settings.site_timeout_ms)
 }
 
@@ -43,6 +45,8 @@ pub(super) struct Limits {
     pub deadline_at_ms: UnixMillis,
     /// The longest time between two heartbeats of a site whose calls are not delayed.
     pub poll_ms: u64,
+    /// The size of one site's update.
+    pub update_bytes: u64,
 }
 
 /// A reason code, and the rest of the sentence "site N was dropped:".
@@ -70,10 +74,8 @@ struct SiteRecord {
     has_reached_other: bool,
     /// The aggregators that have long waited for it on an open connection, while it has sent nothing further.
     stalled_aggregators: Vec<AggregatorIndex>,
-    /// `is_own_delay` has held in this round. Its evidence ends when other sites or aggregators finish.
-    is_slow: bool,
-    /// It has also held without the aggregators whose own links were suspect.
-    is_confirmed_slow: bool,
+    /// In this round it has taken far longer than the median site, at most owners at once or while others were faster.
+    is_straggler: bool,
     /// Its heartbeat is overdue, but an aggregator receives its payloads or pongs.
     is_responsive: bool,
     /// The time since the leader or any aggregator last received from it, as far as it counts toward the timeout.
@@ -92,7 +94,7 @@ impl SiteRecord {
 #[derive(Clone, Copy)]
 struct Observation<'a> {
     aggregator: AggregatorIndex,
-    report: &'a LeaseReport,
+    report: &'a WaitReport,
     wait: &'a SiteWait,
 }
 
@@ -128,7 +130,7 @@ fn iterate_current_reports(
 
 fn collect_observations(aggregators: &Aggregators, now: u64) -> BTreeMap<SiteId, Vec<Observation<'_>>> {
     let mut observations: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for (aggregator, RoundProgress { leases: report, .. }) in iterate_current_reports(aggregators, now) {
+    for (aggregator, RoundProgress { wait_report: report, .. }) in iterate_current_reports(aggregators, now) {
         for wait in report.waits.iter().filter(|wait| aggregators[aggregator].is_target_of(wait.site)) {
             observations.entry(wait.site).or_default().push(Observation { aggregator, report, wait });
         }
@@ -145,8 +147,8 @@ pub(super) struct SiteMonitor {
     recent_returns: RecentReturns,
     /// The site timeout that `recent_returns` justify.
     min_timeout_ms: u64,
-    /// For how long each site has delayed the round.
-    lag_ms: BTreeMap<SiteId, u64>,
+    lagging_sites: LaggingSites,
+    delays: Delays,
     /// The sites that delay a pass now.
     pub awaited_sites: Vec<SiteId>,
     /// The sites from which needed bytes have stopped arriving.
@@ -184,14 +186,6 @@ impl SiteMonitor {
         (record.heartbeat_at, record.absent_ms, record.is_responsive) = (Some(now), 0, false);
     }
 
-    /// Returns the `count` sites that delayed the round longest.
-    pub fn list_stragglers(&self, count: usize) -> Vec<Straggler> {
-        let mut stragglers: Vec<_> = self.lag_ms.iter().map(|(&site, &lag_ms)| Straggler { site, lag_ms }).collect();
-        stragglers.sort_by_key(|straggler| std::cmp::Reverse(straggler.lag_ms));
-        stragglers.truncate(count);
-        stragglers
-    }
-
     /// Advances the timeouts, excludes the unreachable aggregators and selects the sites to drop.
     pub fn evaluate_sites(
         &mut self,
@@ -213,11 +207,12 @@ impl SiteMonitor {
         let observations = collect_observations(aggregators, clock.get_now());
         let review = Review { round, aggregators, limits, clock, observations, suspected_aggregators };
         self.advance_timeouts(&review);
-        self.record_lags(&review);
+        self.record_stragglers(&review);
+        self.record_lagging_sites(&review);
 
         let mut causes = BTreeMap::new();
         if aggregators.can_replicate() {
-            causes = review.collect_late_sites(&self.records, self.is_delay_common);
+            causes = self.collect_late_sites(&review);
         }
         causes.extend(self.collect_timeouts(&review));
         let faults = iterate_current_reports(aggregators, clock.get_now()).flat_map(|(_, progress)| &progress.faults);
@@ -238,34 +233,5 @@ impl SiteMonitor {
         let suspects = self.records.iter().filter(|(_, record)| record.is_suspect());
         self.suspects = suspects.map(|(&site, _)| site).collect();
         drops
-    }
-
-    fn record_lags(&mut self, review: &Review) {
-        self.awaited_sites.clear();
-        for (&site, observations) in &review.observations {
-            let Some(record) = self.records.get_mut(&site) else { continue };
-            let waits = observations.iter().map(|observation| observation.wait);
-            let lag_ms = waits.map(SiteWait::get_lag_ms).fold(record.silent_ms, u64::max);
-            if lag_ms >= MIN_REPORTED_WAIT_MS {
-                self.awaited_sites.push(site);
-                self.lag_ms.entry(site).and_modify(|longest| *longest = lag_ms.max(*longest)).or_insert(lag_ms);
-            }
-            record.is_slow |= review.is_own_delay(observations);
-            record.is_confirmed_slow |= review.is_own_delay(&select_conclusive(observations));
-        }
-    }
-
-    /// The rate of an aggregator that waits mostly for connections or for slow sites says nothing about its speed.
-    fn mark_saturated_aggregators(&self, aggregators: &mut Aggregators, now: u64) {
-        let is_overloaded = aggregators.are_most_starved(now);
-        for (_, aggregator) in aggregators.iterate_entries_mut() {
-            let Some(RoundProgress { leases, .. }) = &aggregator.progress else { continue };
-            let is_slow =
-                |wait: &&SiteWait| wait.is_slow() && self.records.get(&wait.site).is_some_and(|record| record.is_slow);
-            aggregator.rate_meter.is_saturated = leases.is_receiving
-                && !is_overloaded
-                && 2 * leases.waits.iter().filter(|wait| !wait.is_connected).count() < leases.waits.len().max(1)
-                && 2 * leases.waits.iter().filter(is_slow).count() < leases.awaited_count.max(1) as usize;
-        }
     }
 }
