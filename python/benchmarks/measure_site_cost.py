@@ -54,7 +54,7 @@ def run_site(client: shardfold.Client, options: argparse.Namespace) -> dict[str,
     # For each iteration: the CPU time without training's, and the time, at its start.
     cpu_times, start_times, submit_times, load_times, training_cpu_time = [], [], [], [], 0.0
     with (
-        tempfile.TemporaryDirectory() as directory,
+        tempfile.TemporaryDirectory(dir=options.directory) as directory,
         shardfold.SiteLoop(
             client, model, state_directory=None if options.storage == "memory" else directory, **loop_options
         ) as loop,
@@ -92,7 +92,7 @@ def run_site(client: shardfold.Client, options: argparse.Namespace) -> dict[str,
 def measure_site(options: argparse.Namespace) -> dict[str, float]:
     model = build_model(argparse.Namespace(**{**vars(options), "device": "cpu"}))
     with shardfold.LocalCluster(
-        model, [1], aggregators=2, coordinators=1, keep_rounds=options.max_staleness + 2, memory_limit="2GB"
+        model, [1], aggregators=2, coordinators=1, keep_rounds=2, memory_limit="2GB"
     ) as cluster:
         operator = cluster.connect_operator()
         operator.publish(model, progress=False)
@@ -107,10 +107,11 @@ def measure_site(options: argparse.Namespace) -> dict[str, float]:
             max_staleness=options.max_staleness,
             update_dtype=options.update_dtype,
         )
+        client = shardfold.Client(cluster.get_site_profile(1), compression=not options.no_compression)
         # With one thread, the training's CPU time is that of the calling thread.
         context = multiprocessing.get_context("spawn")
         with ProcessPoolExecutor(1, context, torch.set_num_threads, (1,)) as executor:
-            return executor.submit(run_site, cluster.connect_site(1), options).result()
+            return executor.submit(run_site, client, options).result()
 
 
 if __name__ == "__main__":
@@ -123,6 +124,8 @@ if __name__ == "__main__":
     parser.add_argument("--max-staleness", type=int, default=0)
     parser.add_argument("--update-dtype", default="f32")
     parser.add_argument("--training-seconds", type=float, default=0, help="above the period, no load waits")
+    parser.add_argument("--no-compression", action="store_true")
+    parser.add_argument("--directory", help="for the state directory; the cluster uses TMPDIR")
     parser.add_argument("--device", default="cpu")
     parser.add_argument("--copy-threads", type=int, default=4, help="for copy_seconds")
     parser.add_argument("--rounds", type=int, default=3)

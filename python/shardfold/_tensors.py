@@ -4,6 +4,7 @@ Neither library is imported to recognize a value: a caller that holds one has im
 """
 
 import ctypes
+import functools
 import itertools
 import json
 import math
@@ -107,8 +108,14 @@ def convert_write_errors(name: str) -> AbstractContextManager[None]:
     )
 
 
-def convert_dtype(name: str, dtype_name: str) -> str:
-    if dtype_name not in SAFETENSORS_DTYPES:
+@functools.cache
+def format_dtype(dtype: object) -> str:
+    return str(dtype).removeprefix("torch.")
+
+
+def convert_dtype(name: str, dtype: object) -> str:
+    """Takes a dtype of NumPy or PyTorch."""
+    if (dtype_name := format_dtype(dtype)) not in SAFETENSORS_DTYPES:
         raise build_argument_error(
             f"tensor {name!r} has the unsupported dtype {dtype_name}; convert it to a dtype of safetensors, "
             "or leave it out of the tensors"
@@ -240,8 +247,12 @@ def check_torch_tensor(name: str, tensor: "torch.Tensor") -> None:
     is_dense = type(tensor) is torch.Tensor and tensor.layout == torch.strided and not tensor.is_nested
     if is_dense and tensor.numel() and (tensor.is_cpu or tensor.is_cuda):
         # FSDP and offloading libraries free a storage and keep its tensors.
-        extents = ((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
-        end_offset = int(tensor.storage_offset() + sum(extents) + 1) * tensor.element_size()
+        span = tensor.numel()
+        if not tensor.is_contiguous():
+            span = 1 + sum(
+                (size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride(), strict=True)
+            )
+        end_offset = int(tensor.storage_offset() + span) * tensor.element_size()
         is_dense = tensor.data_ptr() != 0 and end_offset <= tensor.untyped_storage().nbytes()
     if not is_dense or tensor.is_meta or tensor.is_conj() or tensor.is_neg():
         raise build_argument_error(
@@ -254,7 +265,7 @@ def build_view(name: str, tensor: Any, *, is_target: bool = False) -> TensorView
     """The caller keeps `tensor` allocated, and has passed a PyTorch tensor to `check_torch_tensor`."""
     is_torch = is_instance(tensor, "torch", "Tensor")
     if is_torch:
-        dtype, item_size = convert_dtype(name, str(tensor.dtype).removeprefix("torch.")), tensor.itemsize
+        dtype, item_size = convert_dtype(name, tensor.dtype), tensor.itemsize
         byte_strides = tuple(stride * item_size for stride in tensor.stride())
         view = TensorView(dtype, item_size, tensor.data_ptr(), tuple(tensor.shape), byte_strides)
     elif not tensor.dtype.isnative:
@@ -262,9 +273,9 @@ def build_view(name: str, tensor: Any, *, is_target: bool = False) -> TensorView
     elif is_target and not tensor.flags.writeable:
         raise build_argument_error(f"target array {name!r} is read-only; pass a writable copy")
     else:
-        dtype = convert_dtype(name, tensor.dtype.name)
+        dtype = convert_dtype(name, tensor.dtype)
         view = TensorView(dtype, tensor.itemsize, tensor.ctypes.data, tensor.shape, tensor.strides)
-    if is_target and has_overlapping_elements(view):
+    if is_target and not (is_torch and tensor.is_contiguous()) and has_overlapping_elements(view):
         raise build_argument_error(
             f"target tensor {name!r} has elements that share memory; pass a contiguous, writable copy"
         )

@@ -84,7 +84,7 @@ class SiteLoop:
     The loop ends after `last_round`. Leaving the block without an exception waits for the uploads.
 
     `state_directory` keeps each update until its outcome is known, so that a restarted site resumes it.
-    The loop then keeps its copies of the model there too, except for one in memory. `low_memory` saves that.
+    The loop then keeps its copies of the model there, and with staleness one in memory, unless `low_memory`.
     `error_feedback` adds what a narrow round's rounding has removed from a delta to the next one.
     `resize` gets the cluster's model when `model` does not match it, and changes `model` or returns another.
     `apply_pending` adds the site's own deltas that `base` does not include yet to the loaded values.
@@ -99,8 +99,8 @@ class SiteLoop:
         model: SiteModel,
         *,
         state_directory: FilePath | None = None,
-        # Saves one copy of the rank's shard. It is off because training then pauses for the disk: turn it on
-        # if host memory cannot hold that copy. See journal/site-memory.md.
+        # With staleness, it saves a copy of the shard. It is off because training then pauses for the
+        # disk: turn it on if host memory cannot hold that copy. See journal/site-memory.md.
         low_memory: bool = False,
         error_feedback: bool = True,
         last_round: int | None = None,
@@ -150,7 +150,7 @@ class SiteLoop:
         self._iteration: tuple[UpdateKind, list[PendingUpdate]] | None = None
         # The round of an iteration that has not submitted, until the site has declined it.
         self._unsubmitted_round: int | None = None
-        self._may_hold_statistics = False
+        self._may_hold_statistics, self._max_staleness = False, 0
         self._training_check = TrainingCheck(self._allow_stale_optimizer)
         self._resized_origin: int | None = None
         loop_id = self._loop_id = self._agree_on_loop_id()
@@ -178,7 +178,7 @@ class SiteLoop:
                 worker, self._store, saves, feedback, self._last_round, upload_options, on_change
             )
             cleanup.callback(self._uploader.close)
-            self._builder = UpdateBuilder(pool, saves, is_staged=bool(self._store) and not self._low_memory)
+            self._builder = UpdateBuilder(pool, saves, may_stage=bool(self._store) and not self._low_memory)
             cleanup.callback(self._builder.close)
             for update in self._uploader.restore_updates():
                 logger.info("Resuming the update that was trained from round %d", update.header.base)
@@ -221,8 +221,8 @@ class SiteLoop:
                     self._start_download(round)
                 case "reload", _:
                     self._reload_model()
-                case "train", (kind, round, serials, ended_round, may_hold_statistics):
-                    self._may_hold_statistics = may_hold_statistics
+                case "train", (kind, round, serials, ended_round, may_hold_statistics, max_staleness):
+                    self._may_hold_statistics, self._max_staleness = may_hold_statistics, max_staleness
                     if base := self._load_base(kind, serials):
                         self._unsubmitted_round, self._ended_round = round, ended_round
                         yield base.round
@@ -295,7 +295,7 @@ class SiteLoop:
         """Returns whether the model of any rank must be loaded with `load_state_dict`."""
 
         def compare_listings() -> bool:
-            name = self._match_model(base).find_temporary_name(self._match_model(base), stored_names)
+            name = self._match_model(base).find_temporary_name(self._select_shards(), stored_names)
             if name is not None and not hasattr(self._get_source(), "load_state_dict"):
                 raise build_argument_error(
                     f"model returns a new copy of {name!r} each time, so the loop cannot load it; return the "
@@ -309,7 +309,6 @@ class SiteLoop:
         return has_copies
 
     def _get_source(self) -> Any:
-        check_supported_model(self.model)
         sources = list_sources(self.model)
         return sources[min(self._source_index, len(sources) - 1)]
 
@@ -421,7 +420,8 @@ class SiteLoop:
             ]
             serials += self._list_acceptable_serials(newest, newest_bases, pending_rounds)
             ended_round = newest["round"] - is_live(newest)
-            return "train", (newest["updates"], round, serials, ended_round, newest["may_hold_statistics"])
+            rules = newest["may_hold_statistics"], newest["max_staleness"]
+            return "train", (newest["updates"], round, serials, ended_round, *rules)
         for candidate in bases:
             if is_downloadable(find_round(self._client, candidate)):
                 is_skipped = base is None or candidate <= self._downloaded_round
@@ -466,6 +466,7 @@ class SiteLoop:
 
     def _start_download(self, round: int | None = None) -> None:
         """Downloads `round`, or else the latest round once it is a new one."""
+        check_supported_model(self.model)
         self._requested_round = round
         after = self._downloaded_round if round is None else None
         self._downloader.start_download(self._select_shards(), self._base, round=round, after=after)
@@ -544,11 +545,15 @@ class SiteLoop:
         self, base: Base, values: Mapping[str, Any], deltas: list[Shards], kind: UpdateKind | None = None
     ) -> LocalModel:
         """Returns the model's tensors after the load. An iteration passes the `kind` of its update."""
+        check_supported_model(self.model)
         tensors = list_model_tensors(self._get_source())
         reshard_fsdp2_modules(tensors)
         model = LocalModel(select_shards(tensors), base.local_description, self._tied)
         self._training_check.record_previous_values(model.select_tensors(base.tensors))
-        start = self._builder.reserve_start(model, base.tensors, kind == "deltas") if kind else {}
+        self._builder.end_iteration()
+        # Without staleness, the next iteration waits for the update's save anyway.
+        is_staged = kind == "deltas" and self._max_staleness > 0
+        start = self._builder.reserve_start(model, base.tensors) if is_staged else {}
         model.load_values(values, deltas, start)
         if not self._has_temporary_tensors:
             return model

@@ -36,7 +36,7 @@ def describe_tensor(name: str, tensor: Any) -> TensorSpec:
             f"{name!r} has type {type(tensor).__name__}; expected a NumPy array or a PyTorch tensor; as the "
             "model, pass a function that returns a flat mapping of only those"
         )
-    dtype = convert_dtype(name, str(tensor.dtype).removeprefix("torch."))
+    dtype = convert_dtype(name, tensor.dtype)
     return {"name": name, "dtype": dtype, "shape": list(tensor.shape), "is_averaged": dtype in FLOAT_DTYPES}
 
 
@@ -78,10 +78,14 @@ class LocalModel:
         self._shards = shards
         self._local_specs: dict[str, TensorSpec] = {}
         self._memories: dict[str, object] = {}
+        self._checked_names: set[str] = set()
         for name, tensor in shards.items():
-            with convert_read_errors(name):
+            try:
                 self._local_specs[name] = describe_tensor(name, tensor)
                 self._memories[name] = identify_memory(tensor)
+            except Exception:
+                with convert_read_errors(name):
+                    raise
         self._specs = index_specs(description)
         self.frozen_names = {spec["name"] for spec in description["frozen"]}
         # For each stored name, the names of the local tensors that have its values.
@@ -135,10 +139,11 @@ class LocalModel:
                 message = f"the frozen tensor {name!r} has the shape {shape} instead of {expected}"
                 raise LayoutMismatchError(message, "layout_mismatch")
 
-    def find_temporary_name(self, other: "LocalModel", stored_names: Iterable[str]) -> str | None:
+    def find_temporary_name(self, other: Shards, stored_names: Iterable[str]) -> str | None:
         """Returns a name that has different memory in `other`, a second listing of the same model."""
         for name in chain.from_iterable(map(self._get_local_names, stored_names)):
-            if 0 not in self._shards[name].shape and self._memories[name] != other._memories.get(name):
+            is_same = name in other and self._memories[name] == identify_memory(other[name])
+            if not is_same and 0 not in self._shards[name].shape:
                 return name
         return None
 
@@ -148,6 +153,8 @@ class LocalModel:
         for stored_name, buffer in base.items():
             for name in self._get_local_names(stored_name):
                 tensor = tensors[name] = self._shards[name]
+                if name in self._checked_names:
+                    continue
                 if tensor.shape != buffer.shape:
                     change = f"has changed its shape from {list(buffer.shape)} to {list(tensor.shape)}"
                     raise build_change_error(name, change)
@@ -156,6 +163,7 @@ class LocalModel:
                 dtype = self._local_specs[name]["dtype"]
                 if dtype != buffer.dtype and not {dtype, buffer.dtype} <= set(FLOAT_DTYPES):
                     raise build_change_error(name, f"has changed its dtype from {buffer.dtype} to {dtype}")
+                self._checked_names.add(name)
         return tensors
 
     def load_values(

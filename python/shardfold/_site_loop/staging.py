@@ -19,14 +19,14 @@ class StagedUpdate(NamedTuple):
 
 
 class UpdateBuilder:
-    """With `is_staged`, one copy in memory holds an iteration's start, and then its update until the save.
+    """Writes updates straight into `pool`, or stages them. `saves` is the thread that saves the updates.
 
-    Otherwise the update is written straight into `pool`. `saves` is the thread that saves the updates.
+    A staged update is one copy in memory. It holds the iteration's start, and then its delta until the save.
     """
 
-    def __init__(self, pool: BufferPool, saves: ThreadPoolExecutor, *, is_staged: bool) -> None:
-        self._pool = BufferPool() if is_staged else pool
-        self._saves, self._is_staged = saves, is_staged
+    def __init__(self, pool: BufferPool, saves: ThreadPoolExecutor, *, may_stage: bool) -> None:
+        self._pool, self._saves = pool, saves
+        self._staging_pool = BufferPool() if may_stage else None
         self._staged: StagedUpdate | None = None
         self._allocate: Callable[[], StagedUpdate] | None = None
         self._staging: Future[None] | None = None
@@ -38,22 +38,21 @@ class UpdateBuilder:
 
     def close(self) -> None:
         self.end_iteration()
-        if self._is_staged:
-            self._pool.clear_allocations()
+        if self._staging_pool:
+            self._staging_pool.clear_allocations()
 
-    def reserve_start(self, model: LocalModel, base: Shards, is_delta: bool) -> dict[str, TensorView]:
-        """Returns the views that the load must write too. There are none while an update is being saved."""
-        self.end_iteration()
-        if not self._is_staged:
+    def reserve_start(self, model: LocalModel, base: Shards) -> dict[str, TensorView]:
+        """Stages the next delta. Returns the views that the load must write too, unless they are in use."""
+        if (pool := self._staging_pool) is None:
             return {}
         specs, parts = model.list_update_specs(base), model.parts
-        names = model.list_start_names(specs) if is_delta else []
+        names = model.list_start_names(specs)
 
         def allocate_update() -> StagedUpdate:
-            buffers = self._pool.allocate_buffers(specs, parts)
+            buffers = pool.allocate_buffers(specs, parts)
             return StagedUpdate(buffers, {name: buffers[name] for name in names})
 
-        if self._pool.is_in_use():
+        if pool.is_in_use():
             self._allocate = allocate_update
             return {}
         self._staged = allocate_update()

@@ -194,8 +194,9 @@ class TrainingCheck:
         if not self._loaded:
             return
         refresh_deepspeed_masters(tensors)
-        self._storages = {identify_storage(tensors[name]) for name in self._loaded}
-        self._name_by_address = {get_address(tensors[name]): name for name in self._loaded}
+        dense = {name: select_dense_tensor(tensors[name]) for name in self._loaded}
+        self._storages = {tensor.untyped_storage().data_ptr() for tensor in dense.values()}
+        self._name_by_address = {tensor.data_ptr(): name for name, tensor in dense.items()}
         if may_be_copies:
             modules = find_modules()
             owners = find_owners(modules, {name: tensors[name] for name in self._loaded})
