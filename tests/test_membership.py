@@ -177,7 +177,8 @@ def test_aggregators_that_reach_only_followers_commit(start_cluster, workload, b
 
 
 def test_concurrent_removals_keep_the_last_copy(start_cluster, workload):
-    cluster = start_cluster(workload.model_path, workload.sites, FAILPOINTS_BINARY, aggregators=4, slices=1)
+    options = {"aggregators": 4, "slices": 1, "copies": 2}
+    cluster = start_cluster(workload.model_path, workload.sites, FAILPOINTS_BINARY, **options)
     round_number = workload.run_round(cluster)
     holders = [path.parents[2].name for path in cluster.directory.glob("nodes/*/data/sums/*final*")]
     others = sorted(set(cluster.list_nodes("aggregator")) - set(holders))

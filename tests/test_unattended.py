@@ -209,7 +209,7 @@ def test_settings_change_one_value_at_a_time(cluster):
         ({"site_timeout": "1m"}, {"site_timeout_ms": 60_000, "keep_rounds": 2}),
         ({"keep_rounds": "all"}, {"site_timeout_ms": 60_000, "keep_rounds": None}),
     ]:
-        expected |= {"max_norm": None, "max_magnitude": None, "max_norm_ratio": 100}
+        expected |= {"max_norm": None, "max_magnitude": None, "max_norm_ratio": 100, "copies": 3}
         assert cluster.run_command("settings", "set", **options).expect_success() == expected
     cluster.run_command("settings", "set", keep_rounds=0).expect_error(EXIT_USAGE, "--keep-rounds")
     cluster.run_command("settings", "set").expect_error(EXIT_USAGE)

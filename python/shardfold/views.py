@@ -183,6 +183,8 @@ class ClusterStatus(TypedDict):
     opening_error: dict[str, str] | None
     rounds_until_disk_full: int | None
     under_replicated_slice_count: int | None
+    tolerated_failure_count: int | None
+    missing_third_copy_round_count: int | None
     outliers: RoundOutliers | None
     archives: list[dict[str, Any]]
     warnings: list[str]

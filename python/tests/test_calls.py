@@ -107,6 +107,16 @@ def test_arguments_that_match_nothing_are_refused(cluster, operator, tmp_path):
     assert operator.get_round(round)["offered"] == []
 
 
+def test_copy_count():
+    with shardfold.LocalCluster(np.ones(4, np.float32), [1], aggregators=3, coordinators=1) as cluster:
+        operator = cluster.connect_operator()
+        with pytest.raises(shardfold.ShardfoldError, match="copies is 4"):
+            operator.set_copies(4)
+        assert operator.get_status()["settings"]["copies"] == 3
+        operator.set_copies(2)
+        assert operator.get_status()["settings"]["copies"] == 2
+
+
 def test_update_kinds_outliers_and_limits():
     values = {site: np.full(4, value, np.float32) for site, value in enumerate([1, 1, 1, 1, 1e6], 1)}
     with shardfold.LocalCluster(values[1], values, aggregators=2, coordinators=1) as cluster:

@@ -177,6 +177,14 @@ class Cluster:
         """Waits until every node is up and every retained slice has two copies."""
         wait_until(self.get_status, "healthy cluster", lambda status: status.get("healthy"))
 
+    def wait_for_third_copies(self) -> dict[str, Any]:
+        """Returns the status once every retained slice has as many copies as the settings ask for."""
+        return wait_until(
+            self.get_status,
+            "third copies",
+            lambda status: status.get("healthy") and status["missing_third_copy_round_count"] == 0,
+        )
+
     # Nodes
 
     def list_nodes(self, role: str = "") -> list[str]:

@@ -173,6 +173,10 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
         state.index.cold.verification_id = Some(assignment.verification_id);
         state.request_verification();
     }
+    if *state.round_to_verify.borrow() != assignment.round_to_verify {
+        state.index.cold.verified_round = None;
+        state.round_to_verify.send_replace(assignment.round_to_verify);
+    }
     node.copies.set_orders(assignment.copies, assignment.replicas);
     if let Some(revocations) = assignment.revocations {
         let mut current = node.revocations.write();

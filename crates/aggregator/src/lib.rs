@@ -84,6 +84,7 @@ async fn run_node(config: AggregatorConfig, config_path: PathBuf) -> anyhow::Res
     tokio::spawn(cold::run_deletion_retries(node.clone()));
     tokio::spawn(step::run_steps(node.clone()));
     tokio::spawn(scrub::run_scrubber(node.clone(), unverified_sums));
+    tokio::spawn(scrub::verify_requested_rounds(node.clone()));
     tokio::spawn(scrub::run_quarantine_checks(node.clone()));
     tokio::spawn(scrub::serve_scrub_requests(node.clone(), scrub_requests));
     tokio::select! {

@@ -13,7 +13,7 @@ use shardfold_core::collect::Retention;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::Revocations;
-use shardfold_core::ids::TimelineId;
+use shardfold_core::ids::{RoundId, TimelineId};
 use shardfold_core::protocol::assignment::{AssignmentCursor, HeldSum};
 use shardfold_core::protocol::report::FileSystem;
 use shardfold_core::step::StepOrder;
@@ -95,6 +95,7 @@ pub struct State {
     pub disk_failure: Option<DiskFailure>,
     /// Changes when the verification of all sums must start over.
     pub verification_signal: watch::Sender<()>,
+    pub round_to_verify: watch::Sender<Option<RoundId>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -3,7 +3,7 @@
 //!
 //! A sum that fails moves from the index to the quarantine. The next report lacks it, and the leader orders a new copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -147,19 +147,55 @@ async fn verify_stored_rounds(node: &Arc<Node>, UnverifiedSums { rounds, hot_sum
     let _ = tokio::task::spawn_blocking(|| fail::fail_point!("aggregator-before-verification")).await;
     let mut hot_sums = hot_sums.into_iter().peekable();
     for round in rounds.into_iter().rev().map(RoundId) {
-        while let Some(stored) = hot_sums.next_if(|stored| stored.sum.key.name.round == round) {
-            scrub_until_decided(node, &stored).await;
-        }
-        // This listing comes second, so it has any file that has moved before its verification.
-        for stored in list_cold_sums(node, round).await {
-            scrub_until_decided(node, &stored).await;
-        }
+        let indexed_sums = std::iter::from_fn(|| hot_sums.next_if(|stored| stored.sum.key.name.round == round));
+        verify_round_sums(node, round, indexed_sums.collect()).await;
         let mut state = node.state.lock();
         if requests.has_changed().is_ok_and(|is_replaced| !is_replaced) {
             state.index.cold.unverified_round_count -= 1;
         }
     }
     node.report_signal.notify_one();
+}
+
+/// Reads the sums of each `Assignment::round_to_verify`. The leader then deletes further copies of them.
+pub async fn verify_requested_rounds(node: Arc<Node>) {
+    let mut requests = node.state.lock().round_to_verify.subscribe();
+    loop {
+        let requested_round = *requests.borrow_and_update();
+        let verification = async {
+            if let Some(round) = requested_round {
+                verify_round(&node, round).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = verification => {}
+            _ = requests.changed() => {}
+        }
+    }
+}
+
+async fn verify_round(node: &Arc<Node>, round: RoundId) {
+    let mut indexed_sums = {
+        let _guard = node.eviction_lock.lock().await;
+        list_sums(&node.state.lock())
+    };
+    indexed_sums.retain(|stored| stored.sum.key.name.round == round);
+    verify_round_sums(node, round, indexed_sums).await;
+    let state = &mut *node.state.lock();
+    state.index.cold.verified_round = state.round_to_verify.borrow().filter(|&requested| requested == round);
+    node.report_signal.notify_one();
+}
+
+async fn verify_round_sums(node: &Arc<Node>, round: RoundId, indexed_sums: Vec<StoredSum>) {
+    for stored in &indexed_sums {
+        scrub_until_decided(node, stored).await;
+    }
+    let verified_paths = HashSet::<_>::from_iter(indexed_sums.iter().map(StoredSum::get_path));
+    // This listing comes second, so it has any file that has moved before its verification.
+    for stored in list_cold_sums(node, round).await.iter().filter(|it| !verified_paths.contains(it.get_path())) {
+        scrub_until_decided(node, stored).await;
+    }
 }
 
 /// A round whose directory is unreadable is reported as lost, and has no sums. Fails after an error that says nothing

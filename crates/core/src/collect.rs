@@ -144,6 +144,7 @@ mod tests {
                 replicas: vec![],
                 surplus_replica_bytes: 0,
                 verification_id: 0,
+                round_to_verify: None,
                 surplus_sums: vec![],
                 replaced_sums: vec![],
             };

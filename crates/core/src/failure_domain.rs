@@ -1,5 +1,6 @@
 //! The rule for where copies must be: a sum is replicated when aggregators in two failure domains hold it.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use crate::error::{Error, ErrorCode, Result};
@@ -28,6 +29,12 @@ pub fn find_independent_pair<'a, T: Copy>(
 
 pub fn has_independent_pair<'a>(specs: impl IntoIterator<Item = &'a NodeSpec>) -> bool {
     find_independent_pair(specs, |spec| spec).is_some()
+}
+
+/// Returns the number of distinct failure domains, up to `limit`.
+pub fn count_failure_domains<'a>(specs: impl IntoIterator<Item = &'a NodeSpec>, limit: usize) -> usize {
+    let mut domains = BTreeSet::new();
+    specs.into_iter().filter(|spec| domains.insert(get_failure_domain(spec))).take(limit).count()
 }
 
 /// The inventory stores each host in one spelling.

@@ -10,7 +10,7 @@ use shardfold_core::collect::Retention;
 use shardfold_core::fold::Carryover;
 use shardfold_core::geometry::{Geometry, VectorSpec};
 use shardfold_core::identity::Identity;
-use shardfold_core::ids::{DiskId, Holder, SiteId};
+use shardfold_core::ids::{DiskId, Holder, RoundId, SiteId};
 use shardfold_core::protocol::assignment::{Assignment, AssignmentCursor, CopyOrder, HeldSum};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::report::{AggregatorReport, ColdInventory, REPORT_INTERVAL_MS, Resources, SumChanges};
@@ -39,6 +39,8 @@ pub(crate) struct Aggregator {
     pub backup: Disk,
     pub is_running: bool,
     pub is_removed: bool,
+    /// The disk space that it reports until this time.
+    pub disk_shortage: (u64, u64),
     pub memory: Memory,
 }
 
@@ -68,6 +70,7 @@ pub(crate) struct Memory {
     pub has_unverified_damage: bool,
     lost_sum_count: u64,
     verification_id: u64,
+    verified_round: Option<RoundId>,
     pub cursor: AssignmentCursor,
     retention: Retention,
     copy_orders: Vec<CopyOrder>,
@@ -82,7 +85,14 @@ pub(crate) struct Memory {
 impl Aggregator {
     pub fn new(index: usize) -> Self {
         let disk = Disk { id: DiskId(index as u64), ..Disk::default() };
-        Self { backup: disk.clone(), disk, is_running: false, is_removed: false, memory: Memory::default() }
+        Self {
+            backup: disk.clone(),
+            disk,
+            is_running: false,
+            is_removed: false,
+            disk_shortage: (0, 0),
+            memory: Memory::default(),
+        }
     }
 }
 
@@ -172,14 +182,21 @@ impl Simulation {
         (memory.geometry, memory.step_order) =
             (assignment.geometry.clone().or(memory.geometry.take()), assignment.step.clone());
         self.assign_fold(index, assignment.round.as_ref());
+        self.delete_ordered_files(index, &assignment);
         let Aggregator { disk, memory, .. } = &mut self.aggregators[index];
         let live_names = memory.fold.as_ref().map(|fold| fold.engine.get_live_names()).unwrap_or_default();
         memory.retention.apply_assignment(&assignment, live_names);
         (memory.cursor, memory.copy_orders) = (assignment.cursor, assignment.copies);
+        disk.quarantined_keys.retain(|key| !memory.retention.is_garbage(&key.name));
         let garbage: Vec<_> = disk.sums.extract_if(.., |key, _| memory.retention.is_garbage(&key.name)).collect();
         garbage.into_iter().for_each(|(key, _)| self.check_deletion(index, key));
         if ![0, self.aggregators[index].memory.verification_id].contains(&assignment.verification_id) {
             self.aggregators[index].memory.verification_id = assignment.verification_id;
+            self.scrub_sums(index);
+        }
+        let previous_round =
+            std::mem::replace(&mut self.aggregators[index].memory.verified_round, assignment.round_to_verify);
+        if assignment.round_to_verify.is_some_and(|round| Some(round) != previous_round) {
             self.scrub_sums(index);
         }
         self.run_engine(index);
@@ -199,7 +216,8 @@ impl Simulation {
 
     /// Reports now, or after the report that is in flight.
     pub(crate) fn send_report(&mut self, index: usize) {
-        let Aggregator { disk, memory, .. } = &mut self.aggregators[index];
+        let Aggregator { disk, memory, disk_shortage: (available_bytes, shortage_end), .. } =
+            &mut self.aggregators[index];
         memory.is_report_due = memory.is_reporting;
         let Some(holder) = memory.holder.clone().filter(|_| !memory.is_reporting) else { return };
         memory.is_reporting = true;
@@ -212,7 +230,8 @@ impl Simulation {
             cold: ColdInventory {
                 indexed_rounds: memory.retention.get_listed_rounds().clone(),
                 lost_sum_count: memory.lost_sum_count,
-                quarantined_keys: Vec::new(),
+                quarantined_keys: disk.quarantined_keys.iter().copied().collect(),
+                verified_round: memory.verified_round,
                 unverified_round_count: memory.has_unverified_sums.into(),
                 verification_id: Some(memory.verification_id),
             },
@@ -230,7 +249,7 @@ impl Simulation {
             copied_bytes: memory.copied_bytes,
             resources: Resources {
                 upload_connection_limit: self.config.limits.upload_connection_limit as u32,
-                disk_available_bytes: u64::MAX,
+                disk_available_bytes: if self.events.now < *shortage_end { *available_bytes } else { u64::MAX },
                 is_spooling: engine.is_some_and(|engine| engine.is_spooling()),
                 is_disk_failing: self.events.now < memory.disk_failing_until,
                 ..Resources::default()
@@ -334,6 +353,7 @@ impl Simulation {
         (memory.has_unverified_sums, memory.has_unverified_damage) = (false, false);
         for (key, _) in sums.extract_if(.., |_, sum| sum.is_durable && sum.is_corrupt).collect::<Vec<_>>() {
             self.aggregators[index].memory.lost_sum_count += 1;
+            self.aggregators[index].disk.quarantined_keys.insert(key);
             self.update_engine(index, key.name.round, |engine| engine.handle_sum_removed(key));
         }
         self.start_copies(index);

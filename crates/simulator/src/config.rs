@@ -29,7 +29,7 @@ pub struct Config {
     pub slice_count: u32,
     pub block_lane_count: u32,
     pub limits: Limits,
-    /// The disk space of the fold engine. The leader is always told that there is enough.
+    /// The disk space of the fold engine. The leader is told that there is enough, except in a `DiskShortage`.
     pub disk_bytes: u64,
     pub settings: ClusterSettings,
     pub round_options: RoundOptions,
@@ -52,6 +52,8 @@ pub struct Config {
     pub has_extended_faults: bool,
     /// Adds outages of many sites and of both holders of a checkpoint, and power losses of the coordinators.
     pub has_outages: bool,
+    /// Adds two lost disks, lost zones, disk shortages and changes of `copies`.
+    pub has_copy_faults: bool,
     /// Adds optimizer rounds, rollbacks, model changes and revocations.
     pub has_training: bool,
     /// How many rounds run before the faults start.
@@ -106,6 +108,7 @@ impl Default for Config {
             has_outliers: false,
             has_extended_faults: false,
             has_outages: false,
+            has_copy_faults: false,
             has_training: false,
             history_round_count: 0,
             is_traced: false,
@@ -185,6 +188,7 @@ impl Config {
             has_norm_limit: seed / 20_000 % 2 == 1,
             has_outliers: seed / 80_000 % 2 == 1,
             has_outages: seed / 320_000 % 2 == 1,
+            has_copy_faults: seed / 640_000 % 2 == 1,
             has_training: seed / 2000 % 2 == 1,
             ..defaults
         };

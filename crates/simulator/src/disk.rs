@@ -1,6 +1,6 @@
 //! An aggregator's memory buffers and stored sums.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use shardfold_core::cluster::ClusterState;
@@ -62,6 +62,8 @@ pub(crate) struct Disk {
     /// The state whose head, configuration and rounds are mirrored here.
     pub metadata: Option<Rc<ClusterState>>,
     pub sums: BTreeMap<SumKey, StoredSum>,
+    /// The sums whose damaged files are kept.
+    pub quarantined_keys: BTreeSet<SumKey>,
 }
 
 impl Disk {

@@ -74,6 +74,23 @@ pub enum Fault {
     HolderOutage {
         duration: u64,
     },
+    /// Erases the disks of the aggregators with these `indexes` at once, as far as other copies remain.
+    LostDisks {
+        indexes: Vec<usize>,
+        duration: u64,
+    },
+    /// Freezes the leader, and every aggregator in the failure domain of aggregator `index`.
+    LostZone {
+        index: usize,
+        duration: u64,
+        election_duration: u64,
+    },
+    /// The aggregator reports only `available_bytes` of disk space.
+    DiskShortage {
+        index: usize,
+        available_bytes: u64,
+        duration: u64,
+    },
     /// All coordinators restart with their last synced record of service, which may precede the live round.
     CoordinatorPowerLoss {
         duration: u64,
@@ -158,6 +175,10 @@ impl Simulation {
         if self.config.has_outages && self.random.random_bool(0.3) {
             return self.draw_outage();
         }
+        if self.config.has_copy_faults && self.random.random_bool(0.4) {
+            let duration = self.draw_duration();
+            return self.draw_copy_fault(duration);
+        }
         let (aggregator_count, site_count) = (self.aggregators.len(), self.sites.len());
         let (index, site) = (self.random.random_range(0..aggregator_count), self.random.random_range(0..site_count));
         let (duration, is_one_way) = (self.draw_duration(), self.random.random_bool(0.5));
@@ -218,12 +239,23 @@ impl Simulation {
             }
             Fault::CrashAggregator { .. } => {}
             Fault::CrashHost { index, damage, duration } => {
-                let domain = self.config.get_failure_domain(index);
-                for index in 0..self.aggregators.len() {
-                    if self.config.get_failure_domain(index) == domain {
-                        self.inject_fault(Fault::CrashAggregator { index, damage, duration });
-                    }
+                for index in self.list_domain_members(index) {
+                    self.inject_fault(Fault::CrashAggregator { index, damage, duration });
                 }
+            }
+            Fault::LostDisks { indexes, duration } => {
+                for index in indexes {
+                    self.inject_fault(Fault::CrashAggregator { index, damage: Damage::Wipe, duration });
+                }
+            }
+            Fault::LostZone { index, duration, election_duration } => {
+                for index in self.list_domain_members(index) {
+                    self.events.pause_process(Process::Aggregator(index), duration);
+                }
+                self.replace_leader(0, election_duration);
+            }
+            Fault::DiskShortage { index, available_bytes, duration } => {
+                self.aggregators[index].disk_shortage = (available_bytes, self.events.now + duration);
             }
             Fault::BackUpDisk { index } => {
                 let aggregator = &mut self.aggregators[index];
@@ -298,6 +330,11 @@ impl Simulation {
                 self.control.backup.take().into_iter().for_each(|backup| self.restore_coordinators(backup, duration));
             }
         }
+    }
+
+    fn list_domain_members(&self, index: usize) -> Vec<usize> {
+        let domain = self.config.get_failure_domain(index);
+        (0..self.aggregators.len()).filter(|&other| self.config.get_failure_domain(other) == domain).collect()
     }
 
     fn get_link_rate(&mut self, process: Process) -> &mut u64 {
@@ -391,8 +428,12 @@ impl Simulation {
 
     /// Returns whether the cluster promises to survive the loss of these copies, or the run allows more than that.
     pub(crate) fn can_destroy_copies(&self, index: usize, keys: &[SumKey]) -> bool {
+        let has_had_shortage = self.aggregators.iter().any(|entry| entry.disk_shortage.1 > 0);
         let has_other_copy = |key| {
-            self.aggregators.iter().enumerate().any(|(other, entry)| other != index && entry.disk.has_intact_copy(key))
+            // An order to delete a surplus copy may be on its way.
+            let required_count = if has_had_shortage { 2 } else { 1 };
+            let others = self.aggregators.iter().enumerate().filter(|&(other, _)| other != index);
+            others.filter(|(_, entry)| entry.disk.has_intact_copy(key)).count() >= required_count
         };
         self.config.may_lose_all_copies
             || keys.iter().all(|&key| has_other_copy(key) || !self.history.has_lost_copy(key))

@@ -9,6 +9,7 @@ mod archive;
 mod checker;
 mod config;
 mod coordinator;
+mod copies;
 mod costs;
 mod disk;
 mod events;
@@ -64,6 +65,8 @@ pub struct Statistics {
     pub rebased_row_count: u64,
     pub spool_read_count: u64,
     pub discarded_sum_count: u64,
+    pub surplus_deletion_count: u64,
+    pub quarantine_deletion_count: u64,
     pub removal_count: u64,
     pub clone_count: u64,
     pub recovery_count: u64,
@@ -107,6 +110,8 @@ impl std::iter::Sum for Statistics {
             rebased_row_count: total.rebased_row_count + run.rebased_row_count,
             spool_read_count: total.spool_read_count + run.spool_read_count,
             discarded_sum_count: total.discarded_sum_count + run.discarded_sum_count,
+            surplus_deletion_count: total.surplus_deletion_count + run.surplus_deletion_count,
+            quarantine_deletion_count: total.quarantine_deletion_count + run.quarantine_deletion_count,
             removal_count: total.removal_count + run.removal_count,
             clone_count: total.clone_count + run.clone_count,
             recovery_count: total.recovery_count + run.recovery_count,
@@ -213,6 +218,7 @@ impl Simulation {
         self.toggle_update_limit();
         self.toggle_norm_limit();
         self.toggle_norm_ratio();
+        self.toggle_copy_count();
         self.run_for(self.config.fault_duration);
         self.is_faulty = false;
         self.run_for(if self.config.has_outages { faults::MAX_OUTAGE_DURATION } else { faults::MAX_FAULT_DURATION });
@@ -227,6 +233,7 @@ impl Simulation {
         let round = self.run_round(self.compute_progress_timeout());
         self.check_all_sites_accepted(round);
         self.run_until("every kept slice has two copies and no garbage is left", 120 * SECOND, Self::is_converged);
+        self.run_until("every kept slice has its third copy", 120 * SECOND, Self::has_expected_copies);
     }
 }
 

@@ -83,6 +83,15 @@ fn keep_promises_through_correlated_outages() {
     assert!(total.holder_timeout_count >= 3 && total.recovery_count > 0, "the seeds miss a path: {total:?}");
 }
 
+/// The second range adds optimizers.
+#[test]
+fn keep_copies_through_lost_disks_lost_zones_and_disk_shortages() {
+    let run_or_panic = |seed| run_seed(seed).unwrap_or_else(|violation| panic!("{violation}"));
+    let total: Statistics = (640_400..640_600).into_par_iter().chain(642_400..642_500).map(run_or_panic).sum();
+    let path_counts = [total.surplus_deletion_count, total.quarantine_deletion_count, total.step_count];
+    assert!(path_counts.iter().all(|&n| n >= 20) && total.recovery_count > 0, "the seeds miss a path: {total:?}");
+}
+
 #[test]
 fn keep_promises_with_optimizers_model_changes_and_revocations() {
     let total: Statistics = TRAINING_SEEDS.into_par_iter().map(|seed| run_seed(seed).unwrap()).sum();

@@ -211,6 +211,10 @@ class Operator(Client):
         """Refuses each offer whose L2 norm is above `limit`, from the next round. None removes the limit."""
         self._call("set_update_limit", statistic="norm", limit=limit and float(limit))
 
+    def set_copies(self, count: int) -> None:
+        """Keeps each committed round in `count` failure domains, 2 or 3, as far as disk space allows."""
+        self._call("change_settings", values=[{"copies": count}])
+
     def set_max_norm_ratio(self, ratio: float | None) -> None:
         """Drops each update above `ratio` times the median norm, from the next round. None disables it."""
         self._call("change_settings", values=[{"max_norm_ratio": ratio and float(ratio)}])

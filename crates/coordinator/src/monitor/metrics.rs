@@ -111,6 +111,16 @@ fn list_cluster_samples(status: &ClusterStatus) -> Vec<Sample> {
             status.under_replicated_slice_count.map(|count| count as f64),
         ),
         (
+            "cluster_tolerated_failures",
+            "Lost disks or failure domains that the latest committed round survives.",
+            status.tolerated_failure_count.map(f64::from),
+        ),
+        (
+            "cluster_rounds_without_third_copy",
+            "Kept rounds that should have copies in three failure domains, and do not.",
+            status.missing_third_copy_round_count.map(|count| count as f64),
+        ),
+        (
             "cluster_can_open_round",
             "0 while the next round would be refused.",
             is_known.then(|| status.opening_error.is_none().into()),

@@ -18,6 +18,7 @@ const STATE_CLASSES = {
   aborted: "bad",
   unknown: "note",
 };
+const TOLERANCE_LABELS = ["it survives no lost disk", "it survives 1 lost disk", "it survives 2 lost disks"];
 const HEALTH_LABELS = { healthy: "Healthy", degraded: "Degraded", unknown: "Waiting for reports" };
 const PHASE_LABELS = { open: "taking offers", closed: "finishing uploads" };
 const PERIOD_PARTS = ["between rounds", "until the first offer", "until the cutoff", "until the end"];
@@ -100,6 +101,7 @@ function drawOverview(node, status) {
   const facts = joinFacts(
     status.leader && `leader ${status.leader}`,
     status.latest_committed_round && `latest committed round ${status.latest_committed_round}`,
+    TOLERANCE_LABELS[status.tolerated_failure_count],
     status.under_replicated_slice_count && `${status.under_replicated_slice_count} slices lack a second copy`,
     `served by ${node}`,
   );

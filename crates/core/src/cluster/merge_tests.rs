@@ -156,6 +156,7 @@ fn merge_takes_each_setting_from_the_log_that_changed_it() {
         max_magnitude: limit,
         is_content_proof_required: true,
         max_norm_ratio: None,
+        copies: 2,
     };
     for value in changed.into_values() {
         for is_lost in [false, true] {

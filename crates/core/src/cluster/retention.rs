@@ -14,6 +14,7 @@ use crate::ids::{RoundId, RoundSet, SiteId};
 use crate::protocol::control::RoundChange;
 use crate::protocol::metadata::RoundSets;
 use crate::protocol::view::{RoundState, RoundSummary};
+use crate::settings::{ClusterSettings, MIN_COPY_COUNT};
 
 /// Aborted and deleted rounds become cold at whichever of these two limits comes first.
 pub(crate) const MAX_HISTORY_ROUND_COUNT: usize = 128;
@@ -143,6 +144,16 @@ impl ClusterState {
         rounds
     }
 
+    /// An aggregator before feature version 7 does not verify a single round, which the deletion of a third copy needs.
+    pub(crate) fn get_copy_count(&self) -> usize {
+        if self.has_feature_version(FeatureVersion::V7) { self.settings.copies } else { MIN_COPY_COUNT }
+    }
+
+    /// Returns the settings as they apply at the current feature version.
+    pub(crate) fn build_effective_settings(&self) -> ClusterSettings {
+        ClusterSettings { copies: self.get_copy_count(), ..self.settings.clone() }
+    }
+
     pub fn count_kept_rounds(&self) -> u64 {
         self.cold.kept.len() + self.iterate_hot_results().count() as u64
     }
@@ -169,6 +180,12 @@ impl ClusterState {
     /// The round may be deleted.
     pub fn is_committed(&self, id: RoundId) -> bool {
         self.rounds.get(&id).map_or(self.cold.committed.contains(id.0), |round| round.state == RoundState::Committed)
+    }
+
+    pub(crate) fn collect_pinned_rounds(&self) -> RoundSet {
+        let mut rounds = self.cold.pinned.clone();
+        rounds.extend(self.rounds.values().filter(|round| round.is_pinned).map(|round| round.shape.round.0));
+        rounds
     }
 
     pub(crate) fn is_pinned(&self, id: RoundId) -> bool {

@@ -51,6 +51,7 @@ impl Leader {
             replicas: self.aggregators.list_replicas(aggregator),
             surplus_replica_bytes: self.aggregators.count_surplus_replica_bytes(aggregator),
             verification_id: aggregator.verification_id,
+            round_to_verify: self.surplus.round_to_verify,
             surplus_sums: aggregator.surplus_sums.clone(),
             replaced_sums: aggregator.replaced_sums.clone(),
         }

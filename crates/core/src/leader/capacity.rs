@@ -137,14 +137,19 @@ impl Aggregator {
     /// Returns the disk space for a round, after the repairs that it is ordered to receive. It is unlimited until a
     /// report says otherwise.
     pub(super) fn get_available_bytes(&self) -> u64 {
+        let repair_bytes = self.count_ordered_repair_bytes();
+        self.resources
+            .as_ref()
+            .map_or(u64::MAX, |resources| resources.disk_available_bytes.saturating_sub(repair_bytes))
+    }
+
+    /// Includes the ordered third copies.
+    pub(super) fn count_ordered_repair_bytes(&self) -> u64 {
         let live_round = self.progress.as_ref().map(|progress| progress.round);
         let sums = self.copies.iter().map(|order| order.sum);
         let repairs =
             sums.filter(|sum| sum.key.name.kind != SumKind::Partial && Some(sum.key.name.round) != live_round);
-        let repair_bytes = repairs.map(|sum| sum.byte_count + SUM_FILE_OVERHEAD_BYTES).sum();
-        self.resources
-            .as_ref()
-            .map_or(u64::MAX, |resources| resources.disk_available_bytes.saturating_sub(repair_bytes))
+        repairs.map(|sum| sum.byte_count + SUM_FILE_OVERHEAD_BYTES).sum()
     }
 }
 
@@ -196,12 +201,12 @@ impl Leader {
         Err(Error::new(ErrorCode::DiskFull, message))
     }
 
-    /// Returns how many more rounds like `round` fit on the disks if none is deleted, a live one included.
+    /// Returns how many more rounds like `round` fit on the disks with two copies if none is deleted, a live one included.
     pub(super) fn count_storable_rounds(&self, state: &ClusterState, round: &Round) -> u64 {
-        let working = self.aggregators.iterate_entries().map(|(_, entry)| entry).filter(|entry| entry.can_store());
+        let working = self.aggregators.iterate_entries().filter(|(_, entry)| entry.can_store());
         let get_file_system = |entry: &Aggregator| entry.resources.as_ref()?.file_system;
         let mut claimed_bytes: BTreeMap<_, u128> = BTreeMap::new();
-        for file_system in working.clone().filter_map(get_file_system) {
+        for file_system in working.clone().filter_map(|(_, entry)| get_file_system(entry)) {
             *claimed_bytes.entry(file_system.id).or_default() += u128::from(file_system.claimed_bytes);
         }
         // Aggregators that claim more than their file system has free lack the excess in proportion to their claims.
@@ -210,10 +215,11 @@ impl Leader {
             excess_bytes.saturating_mul(own.claimed_bytes.into()).checked_div(claimed_bytes[&own.id])
         };
         let mut domain_bytes: BTreeMap<&str, u128> = BTreeMap::new();
-        for aggregator in working {
+        for (index, aggregator) in working {
+            let surplus_bytes = self.replication.third_copies.counts.count_surplus_bytes(index);
             let missing_bytes = get_file_system(aggregator).and_then(count_missing_bytes).unwrap_or(0);
             *domain_bytes.entry(get_failure_domain(&aggregator.spec)).or_default() +=
-                u128::from(aggregator.get_available_bytes()).saturating_sub(missing_bytes);
+                u128::from(aggregator.get_available_bytes()).saturating_sub(missing_bytes) + u128::from(surplus_bytes);
         }
         let costs = SliceCosts::new(state, round);
         let [owner_bytes, replica_bytes, result_bytes] = [costs.owner_bytes, costs.replica_bytes, costs.result_bytes]

@@ -1,8 +1,16 @@
-//! Copy orders: replicas of checkpoints, the inputs for a slice's new owner, and repair of kept rounds.
+//! Copy orders: replicas of checkpoints, the inputs for a slice's new owner, and repairs and third copies of kept rounds.
+
+mod copysets;
+mod counts;
+mod reserve;
+mod third;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(super) use self::counts::CopyCounts;
+pub(super) use self::reserve::{Priority, collect_latest_rounds, split_by_priority};
+pub(super) use self::third::{ThirdCopies, count_expected_copies};
 use super::Leader;
 use super::aggregators::{
     Aggregator, AggregatorIndex, Aggregators, OVERLOAD_TIMEOUT_MS, PARTITION_TIMEOUT_MS, SumCopy, get_key_range,
@@ -49,6 +57,7 @@ pub(super) struct Replication {
     next_scan_at: u64,
     /// The aggregators to or from which a copy that the live round needs has timed out.
     pub stalled_aggregators: BTreeMap<AggregatorIndex, &'static str>,
+    pub third_copies: ThirdCopies,
 }
 
 impl Replication {
@@ -78,6 +87,16 @@ pub(super) fn find_kept_digest(state: &ClusterState, key: SumKey) -> Option<Dige
 impl Aggregators {
     pub(super) fn iterate_valid_copies(&self, key: SumKey, digest: Digest) -> impl Iterator<Item = SumCopy> + Clone {
         self.iterate_copies(key).filter(move |copy| copy.digest == digest)
+    }
+
+    fn build_copy_order(&self, key: SumKey, digest: Digest) -> Option<CopyOrder> {
+        let copies = self.iterate_valid_copies(key, digest);
+        let SumCopy { byte_count, .. } = copies.clone().next()?;
+        let mut holders = Vec::from_iter(copies.map(|copy| &self[copy.holder]));
+        holders.sort_by_key(|holder| holder.is_excluded() || holder.has_disk_failed());
+        let sources =
+            holders.iter().map(|holder| (holder.spec.name.clone(), holder.spec.private_address.clone())).collect();
+        Some(CopyOrder { sum: HeldSum { key, digest, byte_count }, sources })
     }
 
     fn describe_divergence(&self, key: SumKey) -> Option<String> {
@@ -120,14 +139,7 @@ struct Planner<'a> {
 
 impl Planner<'_> {
     fn add_order(&mut self, destination: AggregatorIndex, key: SumKey, digest: Digest) {
-        let copies = self.aggregators.iterate_valid_copies(key, digest);
-        let Some(SumCopy { byte_count, .. }) = copies.clone().next() else { return };
-        let mut holders = Vec::from_iter(copies.map(|copy| &self.aggregators[copy.holder]));
-        holders.sort_by_key(|holder| holder.is_excluded() || holder.has_disk_failed());
-        let sources =
-            holders.iter().map(|holder| (holder.spec.name.clone(), holder.spec.private_address.clone())).collect();
-        let order = CopyOrder { sum: HeldSum { key, digest, byte_count }, sources };
-        self.orders.entry(destination).or_default().push(order);
+        self.orders.entry(destination).or_default().extend(self.aggregators.build_copy_order(key, digest));
     }
 
     fn can_receive(&self, destination: AggregatorIndex, key: SumKey, digest: Digest) -> bool {
@@ -349,6 +361,7 @@ impl Leader {
         let new_rounds = state.iterate_hot_results().rev().take_while(|(round, _)| round.shape.round > checked_round);
         for (round, manifest) in new_rounds {
             replication.repair_keys.extend(iterate_digests(manifest).map(|(key, _)| key));
+            replication.third_copies.counts.mark_round_changed(round.shape.round);
             replication.last_checked_round = replication.last_checked_round.max(round.shape.round);
         }
         // A lost log may have used the round's number with more slices.
@@ -368,10 +381,21 @@ impl Leader {
                 replication.divergence = Some((key.name.round, reason));
             }
         }
+        for (_, manifest) in state.iterate_hot_results().filter(|_| !aggregators.changed_keys.is_empty()) {
+            if manifest.iterate_names().any(|name| aggregators.changed_keys.range(get_key_range(name)).next().is_some())
+            {
+                replication.third_copies.counts.mark_round_changed(manifest.name.round);
+            }
+        }
         replication.repair_keys.append(&mut aggregators.changed_keys);
         replication
             .repair_keys
             .retain(|&key| find_kept_digest(state, key).is_some_and(|digest| !aggregators.is_replicated(key, digest)));
+    }
+
+    pub(super) fn update_copy_counts(&mut self, state: &ClusterState) {
+        self.update_repair_keys(state);
+        self.replication.third_copies.update_counts(state, &self.aggregators, self.clock.get_now());
     }
 
     pub(super) fn order_copies(&mut self, state: &ClusterState) {
@@ -382,6 +406,7 @@ impl Leader {
             let costs = aggregators.replica_plan.costs.get_or_insert_with(|| SliceCosts::new(state, round)).clone();
             aggregators.plan_replicas(costs);
         }
+        replication.third_copies.update_queues(state, aggregators, cold.get_third_copy_batch(), self.clock.get_now());
         let mut delivery_times = BTreeMap::new();
         for (&key, transfer) in &replication.transfers {
             let copied_at = transfer.destinations.iter().map(|&index| aggregators[index].copied_at).max().unwrap_or(0);
@@ -414,11 +439,7 @@ impl Leader {
         let order_limit = if self.live.is_some() { BUSY_REPAIR_LIMIT } else { IDLE_REPAIR_LIMIT };
         // A surplus copy stays until its round expires, and only a commit expires one. Repairs that took the space of the
         // next round would therefore block all rounds, even after the lost aggregator has returned.
-        let share_count = state.shards.len().div_ceil(planner.ring.len().max(1)) as u64;
-        let next_round_bytes = LazyCell::new(|| {
-            let costs = SliceCosts::new(state, &state.predict_round());
-            share_count * (costs.owner_bytes + costs.replica_bytes)
-        });
+        let next_round_bytes = replication.third_copies.reserve.count_next_round_bytes();
         let find_digest =
             |&key: &SumKey| (key, find_kept_digest(state, key).expect("repair_keys has only kept slices"));
         let mut running = Vec::from_iter(
@@ -448,7 +469,7 @@ impl Leader {
         }
         for (key, digest) in running.into_iter().chain(waiting.take(waiting_count)) {
             let leaves_space = state.get_live_round().is_none() && expiring_rounds.contains(key.name.round.0);
-            let reserved_bytes = if leaves_space { *next_round_bytes } else { 0 };
+            let reserved_bytes = if leaves_space { next_round_bytes } else { 0 };
             planner.replicate_sum(key, digest, Purpose::Repair { order_limit, reserved_bytes });
         }
         for &(destination, key, digest) in &self.surplus.missing_copies {
@@ -457,6 +478,7 @@ impl Leader {
 
         let Planner { transfers, mut orders, .. } = planner;
         replication.transfers = transfers;
+        replication.third_copies.add_orders(aggregators, &mut orders, self.clock.get_now());
         for (index, aggregator) in aggregators.iterate_entries_mut() {
             aggregator.set_copies(orders.remove(&index).unwrap_or_default());
         }

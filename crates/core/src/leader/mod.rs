@@ -316,7 +316,7 @@ impl Leader {
             self.aggregators.mark_all_assignments_changed();
         }
         if Some(state.kept_changed_at) > previous {
-            self.cold.sync_rounds(state, &self.aggregators);
+            self.cold.sync_rounds(state, &self.aggregators, &mut self.replication.third_copies.counts);
         }
         if Some(state.kept_changed_at.max(state.revocations_changed_at)) > previous {
             self.aggregators.mark_all_assignments_changed();

@@ -2,9 +2,9 @@
 
 use super::aggregators::{AggregatorIndex, Aggregators};
 use crate::digest::Digest;
-use crate::failure_domain::{are_independent, has_independent_pair};
+use crate::failure_domain::{are_independent, count_failure_domains, get_failure_domain, has_independent_pair};
 use crate::ids::SliceIndex;
-use crate::settings::NodeSpec;
+use crate::settings::{MAX_COPY_COUNT, NodeSpec};
 use crate::sum_name::SumKey;
 
 /// An aggregator's replicas spread over this many others.
@@ -29,6 +29,20 @@ impl Aggregators {
 
     pub(super) fn is_replicated(&self, key: SumKey, digest: Digest) -> bool {
         has_independent_pair(self.iterate_counted_holders(key, digest))
+    }
+
+    /// Returns how many failure domains have a copy that counts, up to `MAX_COPY_COUNT`.
+    pub(super) fn count_copy_domains(&self, key: SumKey, digest: Digest) -> usize {
+        count_failure_domains(self.iterate_counted_holders(key, digest), MAX_COPY_COUNT)
+    }
+
+    /// Returns the first holder whose copy counts in each failure domain.
+    pub(super) fn list_independent_holders(&self, key: SumKey, digest: Digest) -> Vec<AggregatorIndex> {
+        let mut holders = Vec::from_iter(self.iterate_valid_copies(key, digest).map(|copy| copy.holder));
+        holders.retain(|&index| self[index].are_copies_counted());
+        holders.sort_by_key(|&index| get_failure_domain(&self[index].spec));
+        holders.dedup_by_key(|index| get_failure_domain(&self[*index].spec));
+        holders
     }
 
     /// Returns whether a copy on `destination` would be the first that counts in its failure domain.

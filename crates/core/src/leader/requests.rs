@@ -42,7 +42,7 @@ fn build_directory(state: &ClusterState, identity: &Identity) -> Response {
     if matches!(identity, Identity::Site { .. }) {
         nodes.iter_mut().for_each(|node| node.private_address.clone_from(&node.public_address));
     }
-    Response::Directory { nodes, settings: state.settings.clone() }
+    Response::Directory { nodes, settings: state.build_effective_settings() }
 }
 
 fn handle_offer(state: &ClusterState, now_ms: UnixMillis, identity: &Identity, request: &Request) -> Result<Step> {

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use super::capacity::SliceCosts;
 use super::{Leader, ProposalId};
 use crate::cluster::{ClusterState, Command, Round};
 use crate::error::{Error, ErrorCode, Result};
@@ -70,9 +71,18 @@ pub(super) fn needs_disk_space(state: &ClusterState, error: &Error) -> bool {
 }
 
 impl Leader {
-    /// Fails unless `round` fits. The error is retryable while old rounds are deleted or slices move to make it fit.
+    /// Fails unless `round` fits. The error is retryable while copies or old rounds are deleted, or slices move, to make it fit.
     pub(super) fn claim_capacity(&mut self, state: &ClusterState, round: &Round) -> Result<()> {
-        let result = self.check_capacity(state, round);
+        let (result, now) = (self.check_capacity(state, round), self.clock.get_now());
+        self.replication.third_copies.reserve.clear_refusal();
+        self.update_copy_counts(state);
+        let is_reclaiming = result.as_ref().is_err_and(|error| self.can_reclaim_space(state, round, error));
+        if is_reclaiming {
+            self.replication.third_copies.reserve.record_refusal(&SliceCosts::new(state, round), now);
+        }
+        if is_reclaiming || result.is_ok() && self.is_failover_space_awaited(state, round) {
+            return Err(Error::new(ErrorCode::Overloaded, "third copies are being deleted to free disk space"));
+        }
         if result.as_ref().is_err_and(|error| needs_disk_space(state, error))
             && self.request_moves_to_holders(state, round)
         {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::Leader;
 use super::aggregators::{AggregatorIndex, Liveness};
 use super::archives::list_archives;
-use super::copies::iterate_digests;
+use super::copies::{collect_latest_rounds, count_expected_copies, iterate_digests};
 use super::explain::{LISTED_COUNT, list_logged_findings};
 use super::live::LiveState;
 use super::outliers::find_recent_outliers;
@@ -16,8 +16,10 @@ use super::warnings::STOPPED_ABORT_COUNT;
 use crate::cluster::{ClusterState, Node, Round};
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
+use crate::ids::RoundId;
 use crate::protocol::report::PassProgress;
 use crate::protocol::view::{ClusterStatus, Health, LiveRound, NodeState, NodeStatus, RoundState, SliceStatus};
+use crate::settings::MAX_COPY_COUNT;
 use crate::sum_name::SumKey;
 
 /// Returns what the replicated state alone tells, which is all that a coordinator without a leader knows.
@@ -25,7 +27,7 @@ pub fn build_leaderless_status(state: &ClusterState) -> ClusterStatus {
     let latest_committed_round = state.get_latest_kept_round();
     let ended_rounds = state.rounds.values().rev().filter(|round| !round.is_live());
     ClusterStatus {
-        settings: state.is_initialized().then(|| state.settings.clone()),
+        settings: state.is_initialized().then(|| state.build_effective_settings()),
         schedule: state.schedule.clone(),
         nodes: list_logged_nodes(state),
         live_round: state.get_live_round().map(describe_logged_round),
@@ -167,7 +169,7 @@ impl Leader {
     }
 
     pub(super) fn build_status(&mut self, state: &ClusterState) -> ClusterStatus {
-        self.update_repair_keys(state);
+        self.update_copy_counts(state);
         let is_known = !self.aggregators.is_any_unknown();
         let live_round = self.live.as_ref().zip(state.get_live_round());
         let mut status = ClusterStatus {
@@ -185,14 +187,33 @@ impl Leader {
         status.under_replicated_slice_count.take_if(|count| *count == 0 && is_verifying);
         if is_known {
             let round = state.predict_round();
-            status.opening_error =
-                self.check_opening(state, &round).err().filter(|error| !can_expiry_resolve(state, error));
+            let is_transient =
+                |error: &Error| can_expiry_resolve(state, error) || self.can_reclaim_space(state, &round, error);
+            status.opening_error = self.check_opening(state, &round).err().filter(|error| !is_transient(error));
+            status.tolerated_failure_count = self.count_tolerated_failures(state);
+            status.missing_third_copy_round_count = self.count_rounds_without_third_copy(state);
             status.rounds_until_disk_full = self.count_rounds_until_disk_full(state, &round, &status);
         }
         status.health = self.assess_health(state, &status);
         status.healthy = status.health == Health::Healthy;
         status.warnings = self.list_warnings(state, &status);
         status
+    }
+
+    fn count_tolerated_failures(&self, state: &ClusterState) -> Option<u32> {
+        let counts = &self.replication.third_copies.counts;
+        // `None`, for a round that is not counted yet, is the minimum.
+        let domain_count =
+            collect_latest_rounds(state).iter().map(|id| counts.get_domain_count(RoundId(id))).min()??;
+        Some(domain_count.saturating_sub(1) as u32)
+    }
+
+    fn count_rounds_without_third_copy(&self, state: &ClusterState) -> Option<u64> {
+        if count_expected_copies(state, &self.aggregators, |entry| !entry.is_draining) < MAX_COPY_COUNT {
+            return Some(0);
+        }
+        let is_checked = self.cold.count_unchecked_rounds(&self.aggregators) == 0;
+        is_checked.then(|| self.replication.third_copies.counts.count_rounds_below(MAX_COPY_COUNT))
     }
 
     fn check_opening(&self, state: &ClusterState, round: &Round) -> Result<()> {

@@ -1,5 +1,6 @@
-//! Deletes the third copies that repair leaves when a lost aggregator returns, if no round can open otherwise. One that
-//! returns without its copies first receives them again.
+//! Deletes surplus copies: third copies, and those that repair leaves when a lost aggregator returns. `reclaim` does so
+//! ahead of need. If still no round can open, an aggregator that has returned without its copies receives them again, and
+//! all surplus copies are deleted.
 //!
 //! The holders of a slice have one order for all leaders: those that its manifest names, and then the others by name.
 //! A copy is deleted only if two earlier ones count. Orders from different views therefore never delete the first copies.
@@ -7,17 +8,21 @@
 //! Also deletes the files that aggregators have quarantined, once they are replaced. If no round can open otherwise, one
 //! copy that has just been verified is enough, because the disks may have no space for the repair.
 
+mod reclaim;
+
 use std::collections::BTreeMap;
 
-use super::aggregators::{Aggregator, AggregatorIndex, Aggregators};
-use super::copies::iterate_digests;
+use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, SumCopy};
+use super::copies::{count_expected_copies, iterate_digests};
 use super::retention::needs_disk_space;
 use super::{Leader, ProposalId};
 use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
 use crate::failure_domain::has_independent_pair;
-use crate::ids::NodeName;
+use crate::feature_version::FeatureVersion;
+use crate::ids::{NodeName, RoundId};
 use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
+use crate::settings::MIN_COPY_COUNT;
 use crate::sum_name::SumKey;
 
 const CHECK_INTERVAL_MS: u64 = 1000;
@@ -30,6 +35,10 @@ pub(super) struct SurplusDeletion {
     pub is_running: bool,
     /// The copies to make while it runs, each of which turns a repair's copy into a surplus one.
     pub missing_copies: Vec<(AggregatorIndex, SumKey, Digest)>,
+    /// The round that the aggregators read, so that its surplus copies or quarantined files can be deleted.
+    pub round_to_verify: Option<RoundId>,
+    /// Since when the next round has waited for the space of a failover.
+    opening_delayed_since: Option<u64>,
     next_check_at: u64,
 }
 
@@ -42,7 +51,10 @@ fn iterate_recorded_holders(manifest: &Acceptance) -> impl Iterator<Item = ((Sum
 }
 
 /// Returns the replicated slices that a holder of the manifest lacks, and has space for.
-fn list_missing_copies(manifest: &Acceptance, aggregators: &Aggregators) -> Vec<(AggregatorIndex, SumKey, Digest)> {
+pub(super) fn list_missing_copies(
+    manifest: &Acceptance,
+    aggregators: &Aggregators,
+) -> Vec<(AggregatorIndex, SumKey, Digest)> {
     let mut missing = Vec::new();
     for ((key, digest), recorded_names) in iterate_recorded_holders(manifest) {
         let Some(copy) = aggregators.iterate_valid_copies(key, digest).next() else { continue };
@@ -61,20 +73,27 @@ fn list_missing_copies(manifest: &Acceptance, aggregators: &Aggregators) -> Vec<
 
 /// Returns whether a deletion of surplus copies has anything to do for `manifest`.
 pub(super) fn has_misplaced_copies(manifest: &Acceptance, aggregators: &Aggregators) -> bool {
-    !list_surplus_copies(manifest, aggregators).is_empty() || !list_missing_copies(manifest, aggregators).is_empty()
+    !list_surplus_copies(manifest, aggregators, |_| true).is_empty()
+        || !list_missing_copies(manifest, aggregators).is_empty()
 }
 
-fn list_surplus_copies(manifest: &Acceptance, aggregators: &Aggregators) -> Vec<(AggregatorIndex, SumKey)> {
+/// Returns the copies that follow two others in different failure domains, for whose holders `is_verified` holds.
+pub(super) fn list_surplus_copies(
+    manifest: &Acceptance,
+    aggregators: &Aggregators,
+    is_verified: impl Fn(&Aggregator) -> bool,
+) -> Vec<(SumKey, SumCopy)> {
     let mut surplus = Vec::new();
     for ((key, digest), recorded_names) in iterate_recorded_holders(manifest) {
-        let holders = aggregators.iterate_readable_holders(key, digest);
-        let mut holders = Vec::from_iter(holders.filter(|&index| aggregators[index].are_copies_counted()));
-        let get_spec = |index: &AggregatorIndex| &aggregators[*index].spec;
-        holders.sort_by_key(|index| (!recorded_names.contains(&&get_spec(index).name), &get_spec(index).name));
-        while let Some(last) = holders.pop()
-            && has_independent_pair(holders.iter().map(get_spec))
+        let get_holder = |copy: &SumCopy| &aggregators[copy.holder];
+        let mut copies = Vec::from_iter(aggregators.iterate_valid_copies(key, digest));
+        copies.retain(|copy| get_holder(copy).are_copies_counted());
+        copies
+            .sort_by_key(|copy| (!recorded_names.contains(&&get_holder(copy).spec.name), &get_holder(copy).spec.name));
+        while let Some(last) = copies.pop()
+            && has_independent_pair(copies.iter().map(get_holder).filter(|it| is_verified(it)).map(|it| &it.spec))
         {
-            surplus.push((last, key));
+            surplus.push((key, last));
         }
     }
     surplus
@@ -104,11 +123,20 @@ impl Leader {
                 && round.acceptance.iter().flat_map(Acceptance::iterate_names).all(|name| name != key.name)
                 && !self.proposals_in_flight.contains(&ProposalId::Accept)
         });
+        // Two copies that remain of three must be read first, because neither was the source of a replacement.
+        let expected_count = match state.get_live_round() {
+            Some(round) if round.shape.round == key.name.round => MIN_COPY_COUNT,
+            _ => count_expected_copies(state, &self.aggregators, Aggregator::can_store),
+        };
         let is_verified = |holder: &Aggregator| holder.are_copies_counted() && !holder.is_verifying();
+        let is_complete = |digest| {
+            let holders = self.aggregators.iterate_valid_copies(key, digest).map(|it| &self.aggregators[it.holder]);
+            let verified = holders.filter(|holder| self.has_verified_round(holder, key.name.round));
+            self.aggregators.count_copy_domains(key, digest) >= expected_count
+                || has_independent_pair(verified.map(|holder| &holder.spec))
+        };
         let mut copies = self.aggregators.iterate_copies(key);
-        is_unaccepted
-            || copies
-                .any(|it| is_verified(&self.aggregators[it.holder]) && self.aggregators.is_replicated(key, it.digest))
+        is_unaccepted || copies.any(|it| is_verified(&self.aggregators[it.holder]) && is_complete(it.digest))
     }
 
     /// An order lasts until the file is gone, because a cold round may be listed for only one tick.
@@ -130,6 +158,7 @@ impl Leader {
         let mut forced_files = Vec::new();
         let (now, mut orders) = (self.clock.get_now(), BTreeMap::<_, Vec<_>>::new());
         self.surplus.missing_copies.clear();
+        let mut deletions = self.reclaim_space(state);
         if self.live.is_some() || self.aggregators.is_any_unknown() {
             self.surplus.is_running = false;
         } else if self.surplus.is_running || now >= self.surplus.next_check_at {
@@ -138,17 +167,22 @@ impl Leader {
             for manifest in
                 state.iterate_hot_results().map(|(_, manifest)| manifest).chain(self.cold.get_repair_batch())
             {
-                copies.extend(list_surplus_copies(manifest, &self.aggregators));
+                if self.surplus.is_running {
+                    copies.extend(list_surplus_copies(manifest, &self.aggregators, |_| true));
+                }
                 files.extend(list_unrepaired_files(manifest, &self.aggregators));
                 missing_copies.extend(list_missing_copies(manifest, &self.aggregators));
             }
             let is_opening_refused = std::mem::take(&mut self.surplus.is_opening_refused);
             // The verification makes the cold rounds unchecked.
             let is_checking = self.surplus.is_running && self.cold.count_unchecked_rounds(&self.aggregators) > 0;
+            let has_surplus_copies = self.replication.third_copies.counts.has_surplus_copies()
+                && (self.surplus.is_running || !state.has_feature_version(FeatureVersion::V7));
             if copies.is_empty()
+                && !has_surplus_copies
                 && missing_copies.is_empty()
                 && files.is_empty()
-                && self.cold.findings.surplus_rounds.is_empty()
+                && self.cold.findings.misplaced_rounds.is_empty()
                 && !is_checking
             {
                 self.surplus.is_running = false;
@@ -158,10 +192,11 @@ impl Leader {
                     self.aggregators.request_verification(None);
                 }
             } else if self.aggregators.describe_unverified_copies(None).is_none() {
-                copies.into_iter().for_each(|(index, key)| orders.entry(index).or_default().push(key));
+                deletions = copies.into_iter().map(|(key, copy)| (copy.holder, key)).collect();
                 (self.surplus.missing_copies, forced_files) = (missing_copies, files);
             }
         }
+        deletions.into_iter().for_each(|(index, key)| orders.entry(index).or_default().push(key));
         for (index, aggregator) in self.aggregators.iterate_entries_mut() {
             aggregator.set_surplus_sums(orders.remove(&index).unwrap_or_default());
         }
@@ -169,6 +204,8 @@ impl Leader {
     }
 
     fn lacks_space_for_next_round(&self, state: &ClusterState) -> bool {
-        self.check_capacity(state, &state.predict_round()).is_err_and(|error| needs_disk_space(state, &error))
+        let round = state.predict_round();
+        let result = self.check_capacity(state, &round);
+        result.is_err_and(|error| needs_disk_space(state, &error) && !self.can_reclaim_space(state, &round, &error))
     }
 }

@@ -47,6 +47,9 @@ pub struct Assignment {
     /// Each new value other than 0 makes the aggregator verify all its sums again.
     #[serde(default)]
     pub verification_id: u64,
+    /// A listed round whose sums the aggregator reads once, and then reports as `ColdInventory::verified_round`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub round_to_verify: Option<RoundId>,
     /// The slices of kept rounds to delete, because two other failure domains have verified theirs.
     #[serde(default)]
     pub surplus_sums: Vec<SumKey>,

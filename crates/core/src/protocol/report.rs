@@ -60,6 +60,9 @@ pub struct ColdInventory {
     /// The sums, hot or cold, of which it keeps a file that has failed its verification, in ascending order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub quarantined_keys: Vec<SumKey>,
+    /// `Assignment::round_to_verify`, once every reported sum of that round has been read or received since the request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub verified_round: Option<RoundId>,
 }
 
 impl ColdInventory {

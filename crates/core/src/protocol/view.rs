@@ -321,6 +321,12 @@ pub struct ClusterStatus {
     pub rounds_until_disk_full: Option<u64>,
     /// The slices of kept rounds that working aggregators hold in fewer than two failure domains. `None` when unknown.
     pub under_replicated_slice_count: Option<u64>,
+    /// How many disks or failure domains can be lost without losing `latest_committed_round`. `None` when unknown.
+    #[serde(default)]
+    pub tolerated_failure_count: Option<u32>,
+    /// The kept rounds that should have copies in three failure domains, and do not. `None` when unknown.
+    #[serde(default)]
+    pub missing_third_copy_round_count: Option<u64>,
     /// The earliest expiry of a certificate that a node, a site or an operator has reported.
     pub first_certificate_expiry_ms: Option<UnixMillis>,
     /// The archives that retention waits for. Empty without a leader.

@@ -10,6 +10,10 @@ use crate::error::{Result, check_argument};
 use crate::feature_version::FeatureVersion;
 use crate::statistics::Statistic;
 
+/// A sum is accepted with this many copies.
+pub const MIN_COPY_COUNT: usize = 2;
+pub const MAX_COPY_COUNT: usize = 3;
+
 /// Each row is `Variant(feature version) => field: type = default`.
 macro_rules! define_settings {
     ($($(#[$attribute:meta])* $variant:ident($version:ident) => $field:ident: $type:ty = $default:expr,)*) => {
@@ -87,6 +91,8 @@ define_settings! {
     IsContentProofRequired(V6) => is_content_proof_required: bool = false,
     /// An update whose norm exceeds the median by more than this factor is refused, from feature version 7.
     MaxNormRatio(V7) => max_norm_ratio: Option<Constant> = Some(Constant(100.0)),
+    /// In how many failure domains a kept round is stored, if the cluster has that many and their disks have space.
+    Copies(V7) => copies: usize = MAX_COPY_COUNT,
 }
 
 impl SettingValue {
@@ -111,6 +117,9 @@ impl SettingValue {
             Self::MaxNorm(Some(limit)) => check_update_limit(Statistic::Norm, limit),
             Self::MaxMagnitude(Some(limit)) => check_update_limit(Statistic::MaxMagnitude, limit),
             Self::MaxNormRatio(Some(ratio)) => check_limit("max_norm_ratio".into(), ratio, 1.0),
+            Self::Copies(count) => check_argument((MIN_COPY_COUNT..=MAX_COPY_COUNT).contains(&count), || {
+                format!("copies is {count}, but must be {MIN_COPY_COUNT} or {MAX_COPY_COUNT}")
+            }),
             _ => Ok(()),
         }
     }

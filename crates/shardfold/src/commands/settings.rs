@@ -10,6 +10,7 @@ use shardfold_core::settings::{ClusterSettings, SettingValue};
 use shardfold_core::statistics::Statistic;
 
 use crate::context::Context;
+use crate::deploy::options::parse_copy_count;
 use crate::output::{CommandResult, format_millis};
 
 #[derive(Subcommand)]
@@ -25,6 +26,9 @@ pub enum SettingsCommand {
         /// How many committed rounds to keep, besides pinned ones; older ones are deleted
         #[arg(long, value_parser = parse_retention, value_name = "COUNT|all")]
         keep_rounds: Option<Retention>,
+        /// In how many failure domains to keep each committed round; a third copy follows the commit
+        #[arg(long, value_parser = parse_copy_count, value_name = "2|3")]
+        copies: Option<usize>,
         /// Refuse an update whose Euclidean norm is above this
         #[arg(long, value_parser = parse_limit, value_name = "X|none")]
         max_norm: Option<Limit>,
@@ -72,6 +76,7 @@ pub async fn run_settings_command(command: SettingsCommand, context: &Context) -
     if let SettingsCommand::Set {
         site_timeout,
         keep_rounds,
+        copies,
         max_norm,
         max_magnitude,
         max_norm_ratio,
@@ -79,7 +84,8 @@ pub async fn run_settings_command(command: SettingsCommand, context: &Context) -
     } = command
     {
         // The newest settings come first, so that a cluster that is not upgraded yet refuses the whole command.
-        let values = Vec::from_iter(max_norm_ratio.map(|Limit(ratio)| SettingValue::MaxNormRatio(ratio.map(Constant))));
+        let max_norm_ratio = max_norm_ratio.map(|Limit(ratio)| SettingValue::MaxNormRatio(ratio.map(Constant)));
+        let values = Vec::from_iter([max_norm_ratio, copies.map(SettingValue::Copies)].into_iter().flatten());
         if !values.is_empty() {
             client.change_settings(values).await?;
         }
@@ -108,5 +114,9 @@ pub fn format_settings(settings: &ClusterSettings) -> String {
             .filter_map(|(name, limit)| Some(format!(", max {name} {:?}", limit?.0)))
             .collect();
     let proof = if settings.is_content_proof_required { ", content proof required" } else { "" };
-    format!("Settings: site timeout {}, kept rounds: {kept}{limits}{proof}", format_millis(settings.site_timeout_ms))
+    format!(
+        "Settings: site timeout {}, kept rounds: {kept}, copies: {}{limits}{proof}",
+        format_millis(settings.site_timeout_ms),
+        settings.copies
+    )
 }

@@ -29,6 +29,7 @@ fn format_status(status: &ClusterStatus) -> String {
         lines.extend([format_settings(settings), format_schedule(status.schedule.as_ref())]);
     }
     lines.extend(status.latest_committed_round.map(|round| format!("Latest committed round: {round}")));
+    lines.extend(status.tolerated_failure_count.map(|count| format!("Lost disks that it survives: {count}")));
     for archive in &status.archives {
         let progress = archive.next_round.map_or("up to date".into(), |round| {
             format!("lacks round {round}, which committed {} ago", crate::output::format_millis(archive.lag_ms))
@@ -55,6 +56,9 @@ fn format_status(status: &ClusterStatus) -> String {
     if status.under_replicated_slice_count != Some(0) {
         let count = status.under_replicated_slice_count.map_or("unknown".into(), |count| count.to_string());
         lines.push(format!("Slices without copies in two failure domains: {count}"));
+    }
+    if let Some(count @ 1..) = status.missing_third_copy_round_count {
+        lines.push(format!("Rounds without a third copy: {count}"));
     }
     lines.extend(status.rounds_until_disk_full.map(|count| format!("Rounds until the disks are full: {count}")));
     lines.extend(status.warnings.iter().map(|warning| format!("Warning: {}", sanitize_text(warning))));

@@ -13,7 +13,7 @@ mod issued;
 mod local;
 mod node;
 mod operator;
-mod options;
+pub mod options;
 mod path_rates;
 mod renew;
 mod site;

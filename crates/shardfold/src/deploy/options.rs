@@ -19,7 +19,7 @@ use shardfold_core::geometry::VectorSpec;
 use shardfold_core::ids::SiteId;
 use shardfold_core::layout::{LaneType, Layout};
 use shardfold_core::model::{MAX_SLICE_COUNT, choose_slice_count};
-use shardfold_core::settings::{ClusterSettings, Genesis, NodeRole, NodeSpec};
+use shardfold_core::settings::{ClusterSettings, Genesis, MAX_COPY_COUNT, MIN_COPY_COUNT, NodeRole, NodeSpec};
 
 use super::build_argument_error;
 use crate::output::sanitize_text;
@@ -56,12 +56,19 @@ pub struct ClusterOptions {
     /// How many committed rounds to keep [default: all]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub keep_rounds: Option<u32>,
+    /// In how many failure domains to keep each committed round; a third copy follows the commit
+    #[arg(long, value_name = "2|3", default_value_t = MAX_COPY_COUNT, value_parser = parse_copy_count)]
+    pub copies: usize,
     /// Keep the mean of BF16 and F16 tensors in float32
     #[arg(long, value_name = "DTYPE", value_parser = ["f32"], ignore_case = true)]
     pub output_dtype: Option<String>,
     /// Has no effect
     #[arg(long, value_name = "N", hide = true)]
     pub expected_sites: Option<usize>,
+}
+
+pub fn parse_copy_count(text: &str) -> std::result::Result<usize, &'static str> {
+    text.parse().ok().filter(|count| (MIN_COPY_COUNT..=MAX_COPY_COUNT).contains(count)).ok_or("expected 2 or 3")
 }
 
 impl ClusterOptions {
@@ -96,7 +103,12 @@ impl ClusterOptions {
         let slice_count = self.slice_count.unwrap_or_else(|| choose_slice_count(&layout, aggregator_count));
         let site_timeout_ms = self.site_timeout.as_millis() as u64;
         Ok(Genesis {
-            settings: ClusterSettings { site_timeout_ms, keep_rounds: self.keep_rounds, ..Default::default() },
+            settings: ClusterSettings {
+                site_timeout_ms,
+                keep_rounds: self.keep_rounds,
+                copies: self.copies,
+                ..Default::default()
+            },
             vector: Arc::new(VectorSpec::new(&layout, slice_count, memory_limit, self.output_dtype.is_some())),
             layout: Arc::new(layout),
             nodes,

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::cluster::Acceptance;
 use crate::ids::RoundSet;
 use crate::leader::aggregators::{AggregatorIndex, Aggregators};
-use crate::leader::copies::iterate_digests;
-use crate::leader::surplus::has_misplaced_copies;
+use crate::leader::copies::{CopyCounts, iterate_digests};
+use crate::leader::surplus::list_missing_copies;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::leader) enum Finding {
@@ -25,8 +25,8 @@ pub(in crate::leader) enum Finding {
 #[derive(Default)]
 pub(in crate::leader) struct Findings {
     rounds: BTreeMap<Finding, RoundSet>,
-    /// The rounds with a surplus copy, or without the copy of a holder that their manifest names. Neither is a fault.
-    pub surplus_rounds: RoundSet,
+    /// The rounds without the copy of a holder that their manifest names, which is no fault.
+    pub misplaced_rounds: RoundSet,
 }
 
 impl Findings {
@@ -52,20 +52,26 @@ impl Findings {
     }
 
     pub(super) fn remove_rounds(&mut self, removed: &RoundSet) {
-        self.surplus_rounds -= removed;
+        self.misplaced_rounds -= removed;
         self.rounds.retain(|_, rounds| {
             *rounds -= removed;
             !rounds.is_empty()
         });
     }
 
-    /// Replaces the findings of rounds that the aggregators have reported, and returns those rounds.
-    pub(super) fn check_rounds(&mut self, manifests: Vec<Acceptance>, aggregators: &Aggregators) -> RoundSet {
+    /// Replaces the findings and `counts` of rounds that the aggregators have reported, and returns those rounds.
+    pub(super) fn check_rounds(
+        &mut self,
+        manifests: Vec<Acceptance>,
+        aggregators: &Aggregators,
+        counts: &mut CopyCounts,
+    ) -> RoundSet {
+        counts.count_rounds(&manifests, aggregators);
         let rounds = manifests.iter().map(|manifest| manifest.name.round.0).collect();
         self.remove_rounds(&rounds);
         for manifest in manifests {
-            if has_misplaced_copies(&manifest, aggregators) {
-                self.surplus_rounds.insert(manifest.name.round.0);
+            if !list_missing_copies(&manifest, aggregators).is_empty() {
+                self.misplaced_rounds.insert(manifest.name.round.0);
             }
             for finding in check_round(&manifest, aggregators) {
                 self.rounds.entry(finding).or_default().insert(manifest.name.round.0);

@@ -1,4 +1,4 @@
-//! Checks, repairs and downloads of cold rounds, whose copies the leader does not keep in memory.
+//! Checks, repairs, third copies and downloads of cold rounds, whose copies the leader does not keep in memory.
 //!
 //! The assignments list a few batches of cold rounds. Aggregators index and report those like hot rounds, and the
 //! leader keeps only what was wrong with each. Any event that can cost a copy makes every cold round unchecked again.
@@ -16,7 +16,7 @@ use reads::ColdReads;
 
 use super::Leader;
 use super::aggregators::{AggregatorIndex, Aggregators};
-use super::copies::iterate_digests;
+use super::copies::{CopyCounts, ThirdCopies, iterate_digests};
 use super::surplus::has_misplaced_copies;
 use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
@@ -85,6 +85,13 @@ pub(super) struct ColdMonitor {
     repair_batch: Batch,
     /// Since when the repair batch has been reported and has had no copy order.
     repair_idle_since: u64,
+    /// Empty while `repair_batch` is not.
+    third_copy_batch: Batch,
+    is_third_copy_batch_reported: bool,
+    /// A batch that could not get all its third copies delays the next one until then.
+    next_third_copy_batch_at: u64,
+    /// The round that the aggregators verify before a deletion.
+    verified_batch: Batch,
     /// The base of the live round.
     base: Option<Acceptance>,
 }
@@ -101,8 +108,25 @@ fn compute_fingerprint(aggregators: &Aggregators) -> u64 {
 }
 
 impl ColdMonitor {
+    fn get_batches(&self) -> [&Batch; 4] {
+        [&self.check_batch, &self.repair_batch, &self.third_copy_batch, &self.verified_batch]
+    }
+
+    fn get_batches_mut(&mut self) -> [&mut Batch; 4] {
+        [&mut self.check_batch, &mut self.repair_batch, &mut self.third_copy_batch, &mut self.verified_batch]
+    }
+
     fn iterate_awaited_rounds(&self) -> impl Iterator<Item = RoundId> {
-        self.check_batch.awaited_rounds.iter().chain(&self.repair_batch.awaited_rounds).copied()
+        self.get_batches().into_iter().flat_map(|batch| &batch.awaited_rounds).copied()
+    }
+
+    /// Returns the reported rounds that are listed for their third copies.
+    pub fn get_third_copy_batch(&self) -> &[Acceptance] {
+        if self.is_third_copy_batch_reported { &self.third_copy_batch.manifests } else { &[] }
+    }
+
+    pub fn find_verified_manifest(&self, round: RoundId) -> Option<&Acceptance> {
+        self.verified_batch.manifests.iter().find(|manifest| manifest.name.round == round)
     }
 
     pub fn get_repair_batch(&self) -> &[Acceptance] {
@@ -144,22 +168,22 @@ impl ColdMonitor {
     }
 
     /// Follows evictions and deletions. The inventory still has the copies of a round that was just evicted.
-    pub fn sync_rounds(&mut self, state: &ClusterState, aggregators: &Aggregators) {
+    pub fn sync_rounds(&mut self, state: &ClusterState, aggregators: &Aggregators, counts: &mut CopyCounts) {
         let kept = &state.cold.kept;
         let mut evicted = kept - &self.kept;
         if !aggregators.is_any_unknown()
             && self.fingerprint == compute_fingerprint(aggregators)
             && evicted.len() <= 2 * state.get_batch_round_count() as u64
         {
-            let is_replicated = |manifest: Acceptance| {
-                iterate_digests(&manifest).all(|(key, digest)| aggregators.is_replicated(key, digest))
-            };
             let find_manifest = |id| state.history.is_in_memory(id).then(|| state.load_manifest(id))?;
-            evicted.retain(|id| !find_manifest(RoundId(id)).is_some_and(is_replicated));
+            let mut manifests = Vec::from_iter(evicted.iter().map(RoundId).filter_map(find_manifest));
+            manifests.retain(|it| iterate_digests(it).all(|(key, digest)| aggregators.is_replicated(key, digest)));
+            counts.count_rounds(&manifests, aggregators);
+            evicted -= RoundSet::from_iter(manifests.iter().map(|manifest| manifest.name.round.0));
         }
         self.unchecked = (evicted | &self.unchecked) & kept;
         self.findings.remove_rounds(&(&self.kept - kept));
-        for batch in [&mut self.check_batch, &mut self.repair_batch] {
+        for batch in self.get_batches_mut() {
             batch.manifests.retain(|manifest| kept.contains(manifest.name.round.0));
         }
         self.repairs.retain(|(key, _)| kept.contains(key.name.round.0));
@@ -167,7 +191,7 @@ impl ColdMonitor {
         self.kept.clone_from(kept);
     }
 
-    fn advance_check(&mut self, state: &ClusterState, aggregators: &Aggregators, now: u64) {
+    fn advance_check(&mut self, state: &ClusterState, aggregators: &Aggregators, counts: &mut CopyCounts, now: u64) {
         let fingerprint = compute_fingerprint(aggregators);
         if std::mem::replace(&mut self.fingerprint, fingerprint) != fingerprint {
             self.findings = Findings::default();
@@ -179,7 +203,8 @@ impl ColdMonitor {
             }
         }
         if self.check_batch.is_reported(aggregators, now) {
-            self.unchecked -= self.findings.check_rounds(std::mem::take(&mut self.check_batch.manifests), aggregators);
+            let manifests = std::mem::take(&mut self.check_batch.manifests);
+            self.unchecked -= self.findings.check_rounds(manifests, aggregators, counts);
         }
         if self.unchecked.is_empty() && self.findings.is_empty() {
             self.replicated = Some((fingerprint, self.kept.clone()));
@@ -196,7 +221,14 @@ impl ColdMonitor {
     }
 
     /// With `deletes_surplus`, the batches also list the rounds that have surplus copies.
-    fn advance_repair(&mut self, state: &ClusterState, aggregators: &Aggregators, deletes_surplus: bool, now: u64) {
+    fn advance_repair(
+        &mut self,
+        state: &ClusterState,
+        aggregators: &Aggregators,
+        counts: &mut CopyCounts,
+        deletes_surplus: bool,
+        now: u64,
+    ) {
         let batch = &mut self.repair_batch;
         let is_repairable = |&(key, digest): &(SumKey, Digest)| {
             !aggregators.is_replicated(key, digest) && aggregators.iterate_valid_copies(key, digest).next().is_some()
@@ -214,14 +246,57 @@ impl ColdMonitor {
         let is_finished = self.repairs.is_empty() && !batch.manifests.iter().any(has_surplus);
         if is_reported && (is_finished || now >= self.repair_idle_since + BATCH_TIMEOUT_MS) {
             (self.repairs, self.repair_idle_since) = (Vec::new(), now);
-            self.findings.check_rounds(std::mem::take(&mut batch.manifests), aggregators);
+            self.findings.check_rounds(std::mem::take(&mut batch.manifests), aggregators, counts);
         }
         if batch.manifests.is_empty() && aggregators.can_replicate() {
             let mut rounds = self.findings.collect_rounds(|finding| finding == Finding::Repairable);
             if deletes_surplus {
-                rounds |= &self.findings.surplus_rounds;
+                rounds |= (counts.collect_surplus_rounds(|_| true) & &self.kept) | &self.findings.misplaced_rounds;
             }
             batch.load_next(state, &rounds, now);
+        }
+    }
+
+    fn advance_third_copies(
+        &mut self,
+        state: &ClusterState,
+        aggregators: &Aggregators,
+        copies: &mut ThirdCopies,
+        now: u64,
+    ) {
+        let (batch, is_repairing) = (&mut self.third_copy_batch, !self.repair_batch.manifests.is_empty());
+        self.is_third_copy_batch_reported = batch.is_reported(aggregators, now);
+        if self.is_third_copy_batch_reported && (is_repairing || copies.is_batch_finished(&batch.manifests)) {
+            let manifests = std::mem::take(&mut batch.manifests);
+            let rounds = self.findings.check_rounds(manifests, aggregators, &mut copies.counts);
+            if rounds.is_disjoint(copies.counts.get_two_copy_rounds()) {
+                batch.position = None;
+            } else {
+                self.next_third_copy_batch_at = now + RECHECK_INTERVAL_MS;
+            }
+            self.is_third_copy_batch_reported = false;
+        } else if batch.manifests.is_empty() && !is_repairing && now >= self.next_third_copy_batch_at {
+            let waiting = copies.list_waiting_rounds(state, aggregators, now).into_iter();
+            let rounds = waiting.map(|(_, rounds)| rounds & &self.kept).find(|rounds| !rounds.is_empty());
+            rounds.into_iter().for_each(|rounds| batch.load_next(state, &rounds, now));
+        }
+    }
+
+    fn list_round_to_verify(
+        &mut self,
+        state: &ClusterState,
+        aggregators: &Aggregators,
+        counts: &mut CopyCounts,
+        round: Option<RoundId>,
+        now: u64,
+    ) {
+        let (batch, round) = (&mut self.verified_batch, round.filter(|round| self.kept.contains(round.0)));
+        if batch.is_reported(aggregators, now) {
+            counts.count_rounds(&batch.manifests, aggregators);
+        }
+        if batch.manifests.first().map(|manifest| manifest.name.round) != round {
+            *batch = Batch::default();
+            batch.load_next(state, &round.iter().map(|round| round.0).collect(), now);
         }
     }
 }
@@ -229,12 +304,14 @@ impl ColdMonitor {
 impl Leader {
     pub(super) fn advance_cold_rounds(&mut self, state: &ClusterState) {
         let (cold, aggregators, now) = (&mut self.cold, &mut self.aggregators, self.clock.get_now());
-        cold.check_batch.awaited_rounds.clear();
-        cold.repair_batch.awaited_rounds.clear();
+        let third_copies = &mut self.replication.third_copies;
+        cold.get_batches_mut().into_iter().for_each(|batch| batch.awaited_rounds.clear());
         // An aggregator whose sums are unknown probably still has them.
         if !aggregators.is_any_unknown() {
-            cold.advance_check(state, aggregators, now);
-            cold.advance_repair(state, aggregators, self.surplus.is_running, now);
+            cold.advance_check(state, aggregators, &mut third_copies.counts, now);
+            cold.advance_repair(state, aggregators, &mut third_copies.counts, self.surplus.is_running, now);
+            cold.advance_third_copies(state, aggregators, third_copies, now);
+            cold.list_round_to_verify(state, aggregators, &mut third_copies.counts, self.surplus.round_to_verify, now);
         }
         // The tick that follows the read must advance the batches again.
         aggregators.is_inventory_changed |= cold.iterate_awaited_rounds().next().is_some();
@@ -247,7 +324,7 @@ impl Leader {
             aggregators.is_inventory_changed |= loaded != base;
             cold.base = loaded.and_then(|base| state.load_manifest(base));
         }
-        let batches = cold.check_batch.manifests.iter().chain(&cold.repair_batch.manifests);
+        let batches = cold.get_batches().into_iter().flat_map(|batch| &batch.manifests);
         let manifests = batches.chain(cold.reads.iterate_manifests()).chain(&cold.base);
         let listed_results: Vec<_> = manifests.flat_map(Acceptance::iterate_names).collect();
         if cold.listed_results != listed_results {

@@ -61,6 +61,12 @@ impl Shares {
         Self { entries, domain_count: domain_indexes.len(), costs }
     }
 
+    pub fn add_available_bytes(&mut self, count_bytes: impl Fn(AggregatorIndex) -> u64) {
+        for share in &mut self.entries {
+            share.available_bytes = share.available_bytes.saturating_add(count_bytes(share.index));
+        }
+    }
+
     pub fn count_slices(&self) -> usize {
         self.entries.iter().map(|share| share.owned_count).sum()
     }

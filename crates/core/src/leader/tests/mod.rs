@@ -11,6 +11,7 @@ mod requests;
 mod rounds;
 mod sites;
 mod status;
+mod third_copies;
 
 use std::collections::BTreeSet;
 
@@ -39,6 +40,7 @@ struct Script {
     sums: BTreeSet<SumKey>,
     /// That of all its sums.
     digest: Digest,
+    byte_count: u64,
     cold: ColdInventory,
     resources: Resources,
     progress: RoundProgress,
@@ -65,7 +67,7 @@ impl Harness {
         let leader = Leader::new("coordinator".into(), &fixture.state, fixture.now_ms, 0);
         let resources =
             Resources { upload_connection_limit: 64, disk_available_bytes: u64::MAX, ..Resources::default() };
-        let scripts = vec![Script { resources, ..Script::default() }; aggregator_count];
+        let scripts = vec![Script { resources, byte_count: 1, ..Script::default() }; aggregator_count];
         let mut harness =
             Self { fixture, leader, scripts, sequence: 0, proposals: Vec::new(), log_messages: Vec::new() };
         harness.run_for(REPORT_INTERVAL_MS);
@@ -100,7 +102,11 @@ impl Harness {
 
     fn build_report(&mut self, index: usize) -> AggregatorReport {
         let (script, state) = (&self.scripts[index], &self.fixture.state);
-        let added = script.sums.iter().map(|&key| HeldSum { key, digest: script.digest, byte_count: 1 }).collect();
+        let added = script
+            .sums
+            .iter()
+            .map(|&key| HeldSum { key, digest: script.digest, byte_count: script.byte_count })
+            .collect();
         self.sequence += 1;
         AggregatorReport {
             object_secret: Default::default(),
