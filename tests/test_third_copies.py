@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.faults.stored_sums import list_copies
-from tests.support.command import EXIT_USAGE, wait_until
+from tests.support.command import EXIT_ABORTED, EXIT_USAGE, wait_until
 from tests.support.disks import flip_bit
 from tests.support.optimizer import ExpectedRound
 from tests.support.reference import assert_same_bits
@@ -39,6 +39,21 @@ def test_two_lost_disks_lose_no_result_and_no_optimizer_state(start_cluster, wor
             cluster.wipe_disk(node)
         assert_same_bits(np.load(cluster.fetch_round(round_number)), expected.result["vector"])
         cluster.start_nodes(*lost_nodes)
+
+
+def test_round_aborts_at_its_deadline_while_every_holder_of_its_base_is_down(start_cluster, workload):
+    options = {"coordinators": 1, "aggregators": 5, "slices": 1, "site_timeout": "1s"}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    cluster.run_command("model", "publish", workload.model_path).expect_success()
+    cluster.wait_for_third_copies()
+    (holders,) = list_holders(cluster, 1)
+    step = {"base": 1, "optimizer": "sgd", "updates": "deltas", "learning_rate": 1}
+    round_number = cluster.open_round(deadline="10s", **step)
+    cluster.kill_nodes(*holders)
+    for submit in workload.start_submits(cluster, round_number, base=1).values():
+        submit.wait_for_exit().expect_error(EXIT_ABORTED, "no holder of slice 0 of base round 1")
+    cluster.start_nodes(holders[0])
+    cluster.run_round(workload.paths, workload.weights, **step)
 
 
 def test_setting_adds_third_copies_to_cold_rounds(start_cluster, workload):

@@ -197,8 +197,14 @@ impl Simulation {
             (Command::RemoveNode { node, .. }, Ok(_)) => self.discard_aggregator(parse_aggregator_index(node)),
             (Command::EvictRounds { .. }, Ok(_)) => self.statistics.cold_round_count += 1,
             (Command::Abort { reason, .. }, Ok(_)) if reason.starts_with("no holder") => {
-                let acceptance = previous.as_ref().and_then(|round| round.acceptance.as_ref());
-                self.check_holder_timeout(acceptance.expect("the round has an accepted sum"));
+                let round = previous.as_ref().expect("the round was live");
+                let base = round.base.filter(|_| reason.contains("base round"));
+                assert!(
+                    base.is_none() || now_ms >= round.deadline_at_ms,
+                    "a round gave up its base before its deadline"
+                );
+                let input = base.map_or_else(|| round.acceptance.clone(), |base| self.get_state().load_manifest(base));
+                self.check_holder_timeout(&input.expect("the round has that input"));
             }
             (Command::Abort { reason, .. }, Ok(_)) => {
                 assert!(self.config.may_lose_all_copies, "a round aborted although faults spared a copy: {reason}");
@@ -366,15 +372,17 @@ impl Simulation {
 
     /// Some slice of `acceptance` has no copy on an aggregator that has been reporting to the leader.
     fn check_holder_timeout(&mut self, acceptance: &Acceptance) {
-        let is_available = |slice| {
-            let key = SumKey { name: acceptance.name, slice: SliceIndex(slice) };
+        let is_available = |key| {
             self.history.report_times.iter().any(|(&index, &(first_time, last_time))| {
                 // A holder may return while the abort is being logged.
                 let is_reporting = (first_time + REPORT_TIMEOUT..last_time + REPORT_TIMEOUT).contains(&self.events.now);
                 is_reporting && self.aggregators[index].disk.has_intact_copy(key)
             })
         };
-        assert!(!(0..acceptance.slices.len() as u32).all(is_available), "a round aborted while its holders were up");
+        assert!(
+            !acceptance.iterate_sums().flat_map(iterate_keys).all(is_available),
+            "a round aborted while its holders were up"
+        );
         self.statistics.holder_timeout_count += 1;
     }
 

@@ -23,7 +23,7 @@ const OFFER_PAUSE_MS: u64 = 250;
 const SPOOLED_OFFER_PAUSE_MS: u64 = 50;
 /// A copy can be on its way between two reports, so a sum counts as lost only after this long.
 const LOSS_CONFIRMATION_MS: u64 = 5000;
-/// A round waits this many site timeouts for a holder of its accepted sum.
+/// A round waits this many site timeouts for a holder of its accepted sum or its base.
 const HOLDER_TIMEOUT_FACTOR: u64 = 2;
 
 pub(super) struct LiveState {
@@ -52,7 +52,7 @@ pub(super) struct LiveState {
     is_first_burst: bool,
     deadline_reviewed_at: u64,
     input_missing_since: Option<u64>,
-    /// Since when a slice of the accepted sum has had no holder that is up, while a new round could commit.
+    /// Since when a slice of an input has had no holder that is up, while two failure domains work.
     holders_down_since: Option<u64>,
     pub step_inputs: Option<Acceptance>,
     /// As in `RoundAssignment`.
@@ -229,34 +229,33 @@ impl LiveState {
         let confirmed_at = aggregators.iterate_entries().map(|(_, entry)| entry.reported_at).min()?;
         let is_confirmed = self.input_missing_since.is_some_and(|at| confirmed_at >= at + LOSS_CONFIRMATION_MS);
         let SumKey { name, slice } = lost_key.filter(|_| is_confirmed)?;
-        let sum = if name.round == self.round {
-            "the accepted partial sum".into()
-        } else {
-            format!("base round {}", name.round)
-        };
-        Some(format!("every copy of slice {slice} of {sum} is lost"))
+        Some(format!("every copy of slice {slice} of {} is lost", self.describe_input(name)))
     }
 
-    /// Returns the reason to abort, once a slice of the accepted sum has long had no holder that is up. Accepted sites
-    /// may have left, so the sum cannot be computed again. The round waits while its successor would have to wait too:
-    /// for a second failure domain, or for a holder of the base round.
+    /// Returns the reason to abort, once a slice of the accepted sum or of the step's base has long had no holder that is
+    /// up. Accepted sites may have left, so the sum cannot be computed again. The next round would need the same base, so
+    /// a round without it keeps its work until the deadline. The lack of a second failure domain extends that.
     pub fn find_holder_timeout(
         &mut self,
         round: &Round,
         aggregators: &Aggregators,
         site_timeout_ms: u64,
-        now: u64,
+        clock: &Clock,
     ) -> Option<String> {
-        let find_unavailable_key = |input: &Option<Acceptance>| {
-            let is_unavailable = |&(key, digest): &_| aggregators.iterate_valid_copies(key, digest).next().is_none();
-            input.iter().flat_map(iterate_digests).find(is_unavailable).map(|(key, _)| key)
-        };
-        let key = find_unavailable_key(&round.acceptance)
-            .filter(|_| aggregators.can_replicate() && find_unavailable_key(&self.step_inputs).is_none());
+        let is_unavailable = |&(key, digest): &_| aggregators.iterate_valid_copies(key, digest).next().is_none();
+        let key = self.step_inputs.iter().chain(&round.acceptance).flat_map(iterate_digests).find(is_unavailable);
+        let (key, now) = (key.filter(|_| aggregators.can_replicate()), clock.get_now());
         self.holders_down_since = key.map(|_| self.holders_down_since.unwrap_or(now));
-        let (slice, waited_ms) = (key?.slice, now - self.holders_down_since?);
-        (waited_ms >= HOLDER_TIMEOUT_FACTOR * site_timeout_ms && !aggregators.is_any_unknown())
-            .then(|| format!("no holder of slice {slice} of the accepted partial sum has been up for {waited_ms} ms"))
+        let (SumKey { name, slice }, waited_ms) = (key?.0, now - self.holders_down_since?);
+        let is_due = waited_ms >= HOLDER_TIMEOUT_FACTOR * site_timeout_ms
+            && (name.round == self.round || clock.get_wall_time() >= self.deadline_at_ms);
+        (is_due && !aggregators.is_any_unknown()).then(|| {
+            format!("no holder of slice {slice} of {} has been up for {waited_ms} ms", self.describe_input(name))
+        })
+    }
+
+    fn describe_input(&self, name: SumName) -> String {
+        if name.round == self.round { "the accepted partial sum".into() } else { format!("base round {}", name.round) }
     }
 
     /// Extends the deadline while a slice has no working owner or replica. Returns the deadline to log, if any:

@@ -411,7 +411,7 @@ impl Leader {
         };
         let abort_reason = live
             .find_lost_input(round, &self.aggregators, now)
-            .or_else(|| live.find_holder_timeout(round, &self.aggregators, limits.get_timeout_ms(), now))
+            .or_else(|| live.find_holder_timeout(round, &self.aggregators, limits.get_timeout_ms(), &self.clock))
             .or_else(|| self.replication.find_divergence(id));
         let drops = live.sites.evaluate_sites(round, &mut self.aggregators, &limits, &self.clock);
         if let Some(deadline_at_ms) = extension {

@@ -134,6 +134,20 @@ fn keep_the_round_while_a_silent_aggregator_may_have_received_the_base() {
 }
 
 #[test]
+fn abort_at_the_deadline_while_every_holder_of_the_base_is_down() {
+    let mut harness = Harness::new(2, 4, 1);
+    harness.run_round();
+    harness.fixture.commit(Command::OpenRollback { request_id: u64::MAX, base: RoundId(1) });
+    harness.scripts.iter_mut().for_each(|script| script.is_silent = !script.sums.is_empty());
+    harness.run_for(100_000);
+    assert!(harness.fixture.get_round().is_live());
+    harness.leader.live.as_mut().unwrap().deadline_at_ms = harness.fixture.now_ms;
+    harness.run_for(REPORT_INTERVAL_MS);
+    let reason = harness.fixture.get_round().abort_reason.clone().unwrap();
+    assert!(reason.starts_with("no holder of slice 0 of base round 1 has been up"), "{reason}");
+}
+
+#[test]
 fn repair_a_committed_sum_over_a_copy_with_another_digest() {
     let mut harness = Harness::new(2, 2, 1);
     harness.run_round();
