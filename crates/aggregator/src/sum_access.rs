@@ -106,6 +106,14 @@ impl SumSink for Arc<Node> {
         self.uploads.record_ingress(byte_count).await
     }
 
+    async fn record_copy_ingress(&self, key: SumKey, byte_count: usize) {
+        if self.config.max_ingress.is_none() || !self.can_stage_sum(key) {
+            return self.record_ingress(byte_count).await;
+        }
+        self.received_copy_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+        self.uploads.record_urgent_ingress(byte_count).await
+    }
+
     fn get_max_read_bytes(&self) -> usize {
         self.uploads.get_max_copy_read_bytes()
     }

@@ -22,6 +22,9 @@ pub trait SumSink: Clone + Send + Sync + 'static {
     /// Counts bytes that have just been read, after waiting for the ingress limit.
     fn record_ingress(&self, byte_count: usize) -> impl Future<Output = ()> + Send;
 
+    /// Like `record_ingress`, but ahead of the sites if `key` is a sum of the live round.
+    fn record_copy_ingress(&self, key: SumKey, byte_count: usize) -> impl Future<Output = ()> + Send;
+
     /// Returns the most bytes to read before `record_ingress`, so that its wait is short.
     fn get_max_read_bytes(&self) -> usize;
 

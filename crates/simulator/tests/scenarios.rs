@@ -125,6 +125,39 @@ fn bound_the_cost_of_a_lost_aggregator_or_leader() {
     assert!(without_leader <= fault_free + 3.0);
 }
 
+/// The other two thirds would need 1.5 times as long for the rest of the round.
+#[test]
+fn lose_at_most_15_seconds_beyond_the_capacity_of_a_lost_zone() {
+    let rates = vec![INGRESS_RATE * 4 / 3; 12];
+    let mut config = Config { aggregators_per_failure_domain: 4, ..build_config(3, rates, 10 * INGRESS_RATE) };
+    (config.uplink_rates, config.slice_count) = (vec![10 * INGRESS_RATE; 1024], 96);
+    config.tensors = vec![(LaneType::F32, 1152)];
+    let fault_free = measure_round_seconds(&mut start_cluster(config.clone()));
+    [0.1, 0.3, 0.5, 0.7, 0.9].par_iter().for_each(|fraction| {
+        let mut simulation = start_cluster(config.clone());
+        let fault = Fault::LostZone { index: 0, duration: 3600 * SECOND, election_duration: 2 * SECOND };
+        simulation.schedule_fault((fraction * fault_free * SECOND as f64) as u64, fault);
+        let (seconds, expected) = (measure_round_seconds(&mut simulation), fault_free * (1.5 - fraction / 2.0));
+        println!("lost at {fraction} of {fault_free} s: {seconds} s, of which the capacity explains {expected:.1} s");
+        assert!(seconds <= expected + 15.0, "{seconds} s with fraction={fraction}");
+    });
+}
+
+#[test]
+fn keep_every_round_through_two_lost_disks_at_a_time() {
+    let mut simulation = start_cluster(Config { ingress_rates: vec![100_000; 5], ..Config::default() });
+    for indexes in (0..5).flat_map(|first| (0..first).map(move |second| vec![first, second])) {
+        measure_round_seconds(&mut simulation);
+        simulation.run_until("every slice has three copies", 5 * SECOND, Simulation::has_expected_copies);
+        simulation.schedule_fault(0, Fault::LostDisks { indexes, duration: 3 * SECOND });
+        simulation.run_for(SECOND);
+        assert!(!simulation.has_expected_copies());
+        simulation.run_for(3 * SECOND);
+        simulation.run_until("the copies are restored", 5 * SECOND, Simulation::has_expected_copies);
+        assert!(simulation.is_converged());
+    }
+}
+
 /// Without moves, the round would take 3.5 times the lower bound.
 #[test]
 fn move_slices_away_from_a_link_that_degrades_during_the_round() {

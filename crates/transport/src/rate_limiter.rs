@@ -22,6 +22,8 @@ struct Schedule {
     bytes_per_second: u64,
     /// When all reserved bytes will have passed at the limit.
     reserved_until: Mutex<Instant>,
+    /// The same for the bytes of `acquire_ahead` alone, at half the limit.
+    ahead_until: Mutex<Instant>,
     /// The bytes since the last request that had to wait.
     undelayed_bytes: AtomicU64,
 }
@@ -31,7 +33,8 @@ impl RateLimiter {
     pub fn new(bytes_per_second: Option<u64>) -> Self {
         Self(bytes_per_second.map(|rate| {
             let (reserved_until, undelayed_bytes) = (Mutex::new(Instant::now()), AtomicU64::new(0));
-            Arc::new(Schedule { bytes_per_second: rate.max(1), reserved_until, undelayed_bytes })
+            let ahead_until = Mutex::new(Instant::now());
+            Arc::new(Schedule { bytes_per_second: rate.max(1), reserved_until, ahead_until, undelayed_bytes })
         }))
     }
 
@@ -69,14 +72,28 @@ impl RateLimiter {
 
     /// Waits until `byte_count` bytes fit the limit. Cancelling the wait returns its share to the limiter.
     pub async fn acquire(&self, byte_count: u64) {
+        self.wait_for_turn(byte_count, false).await
+    }
+
+    /// Like `acquire`, but passes the waiting requests with up to half of the limit. Later requests wait for its bytes.
+    pub async fn acquire_ahead(&self, byte_count: u64) {
+        self.wait_for_turn(byte_count, true).await
+    }
+
+    async fn wait_for_turn(&self, byte_count: u64, is_ahead: bool) {
         let Some(schedule) = &self.0 else { return };
         let duration = Duration::from_secs_f64(byte_count as f64 / schedule.bytes_per_second as f64);
         let now = Instant::now();
-        let ready_at = {
+        let mut ready_at = {
             let mut reserved_until = schedule.reserved_until.lock();
             *reserved_until = (*reserved_until).max(now - BURST_DURATION) + duration;
             *reserved_until
         };
+        if is_ahead {
+            let mut ahead_until = schedule.ahead_until.lock();
+            ready_at = ready_at.min((*ahead_until).max(now - BURST_DURATION) + 2 * duration);
+            *ahead_until = ready_at;
+        }
         if ready_at <= now {
             schedule.undelayed_bytes.fetch_add(byte_count, Ordering::Relaxed);
         } else {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use shardfold_core::sum_name::SumKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -68,7 +69,8 @@ impl ReceiveBuffers {
         let (missing, mut previous) = (file.get_missing_range(), None);
         for offset in missing.clone().step_by(DISK_CHUNK_BYTES) {
             let length = (missing.end - offset).min(DISK_CHUNK_BYTES as u64) as usize;
-            let receive = cancellation.run_until_cancelled(self.receive_chunk(sink, receiver, length, stall_timeout));
+            let receive =
+                cancellation.run_until_cancelled(self.receive_chunk(sink, receiver, file.key, length, stall_timeout));
             let (written, received) = tokio::join!(write_chunk(sink, file, previous.take()), receive);
             written?;
             let received = received.unwrap_or_else(|| Err(io::ErrorKind::Interrupted.into()));
@@ -81,6 +83,7 @@ impl ReceiveBuffers {
         &self,
         sink: &impl SumSink,
         receiver: &mut ContentReceiver,
+        key: SumKey,
         length: usize,
         stall_timeout: Duration,
     ) -> io::Result<Chunk> {
@@ -91,7 +94,7 @@ impl ReceiveBuffers {
             let unfilled = &mut buffer.get_bytes_mut()[filled_count..][..read_count];
             let byte_count = timeout(stall_timeout, receiver.receive_some(unfilled)).await??;
             self.received_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
-            sink.record_ingress(byte_count).await;
+            sink.record_copy_ingress(key, byte_count).await;
             filled_count += byte_count;
         }
         if is_corruption_injected() {

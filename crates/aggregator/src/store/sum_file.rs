@@ -69,7 +69,7 @@ pub fn write_probe(directory: &Arc<DataDirectory>, staging: &mut Buffer) -> io::
 
 /// Appends a sum's content, while other threads read what is already written.
 pub struct SumWriter {
-    key: SumKey,
+    pub key: SumKey,
     byte_count: u64,
     work_file: Arc<WorkFile>,
     file: OnceLock<File>,

@@ -116,6 +116,13 @@ impl Uploads {
         self.ingress_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
     }
 
+    /// Like `record_ingress`, for a copy that the live round waits for. As one of hundreds of connections, it would get so
+    /// little of the limit that acceptances fall behind, and a lost aggregator then costs all the work since the last one.
+    pub async fn record_urgent_ingress(&self, byte_count: usize) {
+        self.ingress.acquire_ahead(byte_count as u64).await;
+        self.ingress_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+    }
+
     /// A limited ingress is read in parts of 20 ms, so that its rate is even.
     pub fn get_max_read_bytes(&self) -> usize {
         self.ingress.get_rate().map_or(usize::MAX, |rate| (rate as usize / 50).max(PAGE_BYTES))

@@ -1,3 +1,4 @@
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -15,6 +16,26 @@ async fn hold_the_rate_after_an_idle_period() {
         }
         assert!((1960..=2002).contains(&started_at.elapsed().as_millis()), "{rate}: {:?}", started_at.elapsed());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn give_requests_that_go_ahead_half_of_the_rate_and_hold_the_total() {
+    let (limiter, byte_counts) = (RateLimiter::new(Some(10_000)), [Cell::new(0), Cell::new(0)]);
+    let run_requests = async |is_ahead: bool| {
+        loop {
+            if is_ahead {
+                limiter.acquire_ahead(100).await
+            } else {
+                limiter.acquire(100).await
+            }
+            byte_counts[usize::from(is_ahead)].update(|count| count + 100);
+        }
+    };
+    let tasks = futures::future::join_all((0..100).map(|index| run_requests(index == 0)));
+    tokio::time::timeout(Duration::from_secs(100), tasks).await.unwrap_err();
+    let [waiting_bytes, ahead_bytes] = byte_counts.map(Cell::into_inner);
+    assert!((490_000..=510_000).contains(&ahead_bytes), "ahead_bytes={ahead_bytes}");
+    assert!((990_000..=1_011_000).contains(&(waiting_bytes + ahead_bytes)), "waiting_bytes={waiting_bytes}");
 }
 
 #[tokio::test(start_paused = true)]
