@@ -28,7 +28,7 @@ def publish_model(cluster, path, **options):
 @pytest.mark.parametrize("holder_state", ["up", "down"])
 def test_publish_stores_frozen_tensors_that_no_holder_can_serve(start_cluster, save_model, holder_state):
     path = save_model(1)
-    cluster = start_cluster(path, [1], aggregators=2, coordinators=1)
+    cluster = start_cluster(path, [1], aggregators=2, coordinators=1, copies=2)
     publish_model(cluster, path, freeze="embed")
     holders = cluster.list_nodes("aggregator")
     for _ in holders:

@@ -58,7 +58,8 @@ def workloads(tmp_path):
 @pytest.fixture
 def cluster(start_cluster, workloads):
     """Rounds 1 to 4 are cold."""
-    cluster = start_cluster(workloads[1].model_path, [1, 2, 3], slices=SLICE_COUNT, disk_limit="1GB")
+    options = {"slices": SLICE_COUNT, "disk_limit": "1GB", "copies": 2}
+    cluster = start_cluster(workloads[1].model_path, [1, 2, 3], **options)
     for workload in workloads.values():
         cluster.run_round(workload.paths, workload.weights)
     wait_for_cold_copies(cluster, 3, 2)
@@ -127,7 +128,7 @@ def test_round_commits_while_reads_of_the_history_hang(start_cluster, workloads)
     workload = workloads[1]
     cluster = start_cluster(workload.model_path, [1, 2], binary=FAILPOINTS_BINARY, slices=SLICE_COUNT)
     run_rounds(cluster, workload, range(1, ROUND_COUNT + 1))
-    wait_for_cold_copies(cluster, 3, 2)
+    wait_for_cold_copies(cluster, 3, 3)
     # A coordinator that starts from a snapshot has the cold rounds only in its history file.
     coordinators = cluster.list_nodes("coordinator")
     paths = [cluster.get_data_directory(node) / "raft/snapshot" for node in coordinators]

@@ -32,7 +32,7 @@ def test_forced_removal_of_both_holders_aborts_the_round_and_publish_recovers(st
 
 
 def test_fetch_reports_a_lost_round_only_when_no_aggregator_can_have_it(start_cluster, workload):
-    cluster = start_cluster(workload.model_path, workload.sites, aggregators=6)
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=6, copies=2)
     round_number = workload.run_round(cluster)
     *lost_nodes, stopped_node = cluster.list_nodes("aggregator")[:4]
     cluster.kill_nodes(*lost_nodes, stopped_node)

@@ -126,7 +126,7 @@ def test_disk_that_fails_only_reads_stalls_no_round(start_cluster, workload, pre
 
 
 def test_round_is_lost_although_a_holder_at_its_commit_is_up(start_cluster, workload):
-    cluster = start_cluster_with_round(start_cluster, workload, is_cold=False, aggregators=2)
+    cluster = start_cluster_with_round(start_cluster, workload, is_cold=False, aggregators=2, copies=2)
     cluster.run_command("node", "add", cluster.directory).expect_success()
     cluster.kill_nodes("aggregator-1", "aggregator-2")
     cluster.wipe_disk(NODE)

@@ -64,17 +64,17 @@ def test_only_kept_and_pinned_rounds_remain(start_cluster, tmp_path, element_cou
             for file_sizes in sizes
         )
 
-    def wait_for_two_copies(round_count):
+    def wait_for_three_copies(round_count):
         copy_bytes = workload.update_bytes + SLICE_COUNT * FILE_OVERHEAD_BYTES
 
         def is_expected(sizes):
             total_bytes, metadata_bytes = sizes
-            sum_bytes = (total_bytes - metadata_bytes) / (2 * round_count)
+            sum_bytes = (total_bytes - metadata_bytes) / (3 * round_count)
             return workload.update_bytes <= sum_bytes <= copy_bytes and has_small_metadata()
 
         wait_until(
             lambda: (get_disk_bytes(cluster, "aggregator"), get_metadata_bytes(cluster)),
-            f"two copies of {round_count} rounds",
+            f"three copies of {round_count} rounds",
             is_expected,
         )
 
@@ -83,12 +83,12 @@ def test_only_kept_and_pinned_rounds_remain(start_cluster, tmp_path, element_cou
         cluster.run_round(workload.paths, workload.weights)
     for kept_round in (1, 5, 6):
         workload.check_output(cluster.fetch_round(kept_round))
-    wait_for_two_copies(3)
+    wait_for_three_copies(3)
     for deleted_round in (2, 3, 4):
         result = cluster.run_command("fetch", cluster.get_output_path(), round=deleted_round)
         assert result.expect_error(EXIT_REFUSED)["error"] == "expired"
     cluster.run_command("round", "unpin", 1).expect_success()
-    wait_for_two_copies(2)
+    wait_for_three_copies(2)
 
 
 def test_records_of_deleted_rounds_take_a_bounded_part_of_the_disk(start_cluster, workload):
