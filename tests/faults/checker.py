@@ -309,10 +309,12 @@ class _Checker:
         """Returns the node, start and end of each failure between `start` and `end`.
 
         An aggregator's corruption since `written_time` counts as a failure until its `Repair`.
+        For a round that had three copies, the first node of a fault does not count.
         """
         intervals = []
         for fault in self.machine_faults:
-            for node in fault.nodes:
+            has_third_copies = written_time < (fault.third_copies_time or 0)
+            for node in fault.nodes[has_third_copies:]:
                 fault_end = fault.end
                 is_latent = fault.disk == "corrupt" and not _is_coordinator(node)
                 if is_latent and not self.is_before(fault.end, written_time):

@@ -26,11 +26,13 @@ from tests.faults.machine_faults import (
     BASIC_KINDS,
     FAILURE_KINDS,
     HOLDER_OUTAGE,
+    LOST_DISKS,
     PARTIAL_RESTORE,
     FaultInjector,
     FaultPlan,
 )
 from tests.faults.recorder import Recorder
+from tests.faults.setting_changes import SettingChanger
 from tests.faults.sites import (
     ON_TIME_WEIGHTS,
     RoundEvents,
@@ -74,6 +76,7 @@ class Options:
     With `has_site_outage`, 45% of the sites freeze together in each round.
     With `has_cache`, readers are offered an HTTP cache that has faults of its own.
     With `has_narrow_dtypes`, each round draws its update and result dtypes.
+    With `has_setting_changes`, the operator changes `copies` during each round's fault.
     """
 
     seed: int
@@ -94,6 +97,7 @@ class Options:
     has_site_outage: bool = False
     has_cache: bool = False
     has_narrow_dtypes: bool = False
+    has_setting_changes: bool = False
 
     def list_kinds(self) -> list[str]:
         kinds = self.kinds or (BASIC_KINDS if self.is_basic else FAILURE_KINDS)
@@ -133,6 +137,7 @@ class _Harness:
         self.injector = FaultInjector(cluster, history, options.list_kinds(), SITES)
         self.committed_rounds: list[int] = []
         self.trainer = Trainer(self.recorder, self.committed_rounds)
+        self.setting_changer = SettingChanger(cluster)
         self.stopping = threading.Event()
         self.has_incident = False
 
@@ -179,7 +184,7 @@ class _Harness:
         if self.options.failpoints:
             self.cluster.environment["FAILPOINTS"] = self.options.failpoints
         host_count = self.options.host_count
-        may_lose_two = self.options.has_training or HOLDER_OUTAGE in self.options.list_kinds()
+        may_lose_two = self.options.has_training or {HOLDER_OUTAGE, LOST_DISKS} & {*self.options.list_kinds()}
         self.cluster.create(
             model_path,
             SITES,
@@ -267,6 +272,9 @@ class _Harness:
             plan: self.start_thread(run_site, self.recorder, number, plan, events) for plan in site_plans
         }
         threads = [*sites.values(), self.start_thread(self.run_fault, fault, events)]
+        if self.options.has_setting_changes:
+            change = self.setting_changer.change_copy_count
+            threads.append(self.start_thread(change, generator, self.options.upload_seconds))
         if pauses_leader:
             threads.append(self.start_thread(self.injector.pause_leader, pause_delay_seconds))
         try:
@@ -300,6 +308,8 @@ class _Harness:
             self.recorder.show_round(round_number)
             self.fetch_versions(round_number)
         self.trainer.record_revoked_access()
+        if self.options.has_setting_changes:
+            self.setting_changer.check_copy_count()
         self.wait_for_cleanup()
 
     def prepare_round(self, generator: random.Random, fault: FaultPlan) -> dict[str, object]:

@@ -145,6 +145,7 @@ class MachineFault:
     `disk` is "intact", "lost" (wiped or rolled back) or "corrupt". An aggregator's corruption can stay
     unnoticed after `end`, until its `Repair`. A node whose name starts with "coordinator" has that role.
     `damaged_slices` has the round and slice of each result file that the fault hit, or is None if unknown.
+    At `third_copies_time`, before the fault, `status` said that every committed round had three copies.
     """
 
     kind: str
@@ -153,6 +154,7 @@ class MachineFault:
     start: float
     end: float
     damaged_slices: list[list[int]] | None = None
+    third_copies_time: float | None = None
 
 
 @dataclass(frozen=True)

@@ -59,11 +59,14 @@ MEMBERSHIP_KINDS = ("duplicate", "replace-coordinator", "rollback")
 PARTIAL_RESTORE = "partial-restore"
 # Both holders of an accepted slice stop, or all coordinators restart with old `clock` files.
 HOLDER_OUTAGE, STALE_CLOCKS = "holder-outage", "stale-clocks"
+# Two aggregators lose their disks at once, or the leader and the aggregators of one host freeze.
+LOST_DISKS, LOST_ZONE = "lost-disks", "lost-zone"
+_CORRELATED_KINDS = (HOLDER_OUTAGE, STALE_CLOCKS, LOST_DISKS, LOST_ZONE)
 ALL_KIND_WEIGHTS = _FAILURE_WEIGHTS | dict.fromkeys(
-    [*DEGRADATION_KINDS, *MEMBERSHIP_KINDS, PARTIAL_RESTORE, HOLDER_OUTAGE, STALE_CLOCKS], 2
+    [*DEGRADATION_KINDS, *MEMBERSHIP_KINDS, PARTIAL_RESTORE, *_CORRELATED_KINDS], 2
 )
 _DISK_EFFECTS = {
-    **dict.fromkeys(["wipe", "restore", "replace", "replace-coordinator"], "lost"),
+    **dict.fromkeys(["wipe", "restore", "replace", "replace-coordinator", LOST_DISKS], "lost"),
     **dict.fromkeys(["flip", "flip-and-restart"], "corrupt"),
 }
 _LEADER_PAUSE_SECONDS = 3
@@ -72,7 +75,7 @@ _HOLDER_OUTAGE_SECONDS = 30
 _PARTITION_KINDS = ("partition", "site-partition", "peer-partition")
 _NETWORK_KINDS = (*_PARTITION_KINDS, "reset", "slow-link")
 _FAILPOINT_KINDS = ("failpoint", "hung-disk")
-_AGGREGATOR_KINDS = ("flip", "kill-after-commit", "peer-partition", "replace")
+_AGGREGATOR_KINDS = ("flip", "kill-after-commit", "peer-partition", "replace", LOST_DISKS, LOST_ZONE)
 # These affect every aggregator of a host.
 HOST_KINDS = ("kill", "pause", "wipe", "kill-after-commit")
 _DETAILS = {
@@ -146,7 +149,8 @@ class FaultInjector:
         self._snapshots: dict[str, Path] = {}
         self._coordinator_snapshots: dict[str, Path] = {}
         self._duplicate: Process | None = None
-        self._stopped_holders: list[str] = []
+        self._correlated_nodes: list[str] = []
+        self._third_copies_time: float | None = None
         self._clock_files: dict[str, bytes] = {}
         self._corrupt_node = ""
         self._flipped_bits: list[FlippedBit] = []
@@ -181,7 +185,7 @@ class FaultInjector:
             duration_seconds = generator.uniform(0, 3)
         elif kind == HOLDER_OUTAGE:
             duration_seconds = _HOLDER_OUTAGE_SECONDS
-        elif kind in ("kill-after-commit", "rollback", PARTIAL_RESTORE):
+        elif kind in ("kill-after-commit", "rollback", PARTIAL_RESTORE, LOST_ZONE):
             duration_seconds = None
         elif len(self.hosts) == 2 and duration_seconds is None:
             # No round commits while one of two hosts is down.
@@ -198,6 +202,12 @@ class FaultInjector:
             self._coordinator_snapshots = save_coordinators(self.cluster)
         elif plan.kind == PARTIAL_RESTORE:
             self._start = time.time()
+        elif plan.kind == LOST_DISKS:
+            self.cluster.wait_for_third_copies()
+            self._third_copies_time = time.time()
+            self._correlated_nodes = random.Random(plan.seed).sample(self.cluster.list_nodes("aggregator"), 2)
+        elif plan.kind == LOST_ZONE:
+            self._correlated_nodes = [*self._find_host_nodes(plan.node), self.cluster.get_leader()]
         elif plan.kind == STALE_CLOCKS and not self._clock_files:
             for node in self._list_affected_nodes(plan):
                 self._clock_files[node] = (self.cluster.get_data_directory(node) / "clock").read_bytes()
@@ -218,7 +228,7 @@ class FaultInjector:
         cluster, node = self.cluster, plan.node
         if plan.kind in ("kill", "kill-after-commit", "flip-and-restart"):
             cluster.kill_nodes(*self._list_affected_nodes(plan))
-        elif plan.kind == "pause":
+        elif plan.kind in ("pause", LOST_ZONE):
             self._signal_nodes(plan, signal.SIGSTOP)
         elif plan.kind == "partition":
             cluster.cut_off(node, plan.detail)
@@ -234,7 +244,7 @@ class FaultInjector:
             self._cut_links(clients, [node])
         elif plan.kind == "peer-partition":
             self._cut_off_from_peers(plan)
-        elif plan.kind == "wipe" or plan.detail == "lost":
+        elif plan.kind in ("wipe", LOST_DISKS) or plan.detail == "lost":
             cluster.kill_nodes(*self._list_affected_nodes(plan))
             for wiped_node in self._list_affected_nodes(plan):
                 self._record_lost_disk(wiped_node)
@@ -250,8 +260,8 @@ class FaultInjector:
         elif plan.kind == "cluster-restart":
             cluster.kill_nodes(*cluster.list_nodes())
         elif plan.kind == HOLDER_OUTAGE:
-            self._stopped_holders = self._wait_for_holders()
-            cluster.kill_nodes(*self._stopped_holders)
+            self._correlated_nodes = self._wait_for_holders()
+            cluster.kill_nodes(*self._correlated_nodes)
         elif plan.kind == STALE_CLOCKS:
             cluster.kill_nodes(*self._list_affected_nodes(plan))
             for coordinator in self._clock_files.keys() & self._list_affected_nodes(plan):
@@ -282,7 +292,7 @@ class FaultInjector:
             downloaded.wait(generator.uniform(0.02, 0.5))
 
     def heal_fault(self, plan: FaultPlan) -> None:
-        if plan.kind == "pause":
+        if plan.kind in ("pause", LOST_ZONE):
             self._signal_nodes(plan, signal.SIGCONT)
         elif plan.kind in _PARTITION_KINDS:
             self.cluster.network.heal_partitions()
@@ -344,8 +354,10 @@ class FaultInjector:
         disk = _DISK_EFFECTS.get(plan.kind, "intact")
         nodes = self._list_affected_nodes(plan)
         damaged_slices = parse_result_slices(self._damaged_paths)
-        self.history.add_record(MachineFault(kind, nodes, disk, self._start, time.time(), damaged_slices))
-        self._start = None
+        self.history.add_record(
+            MachineFault(kind, nodes, disk, self._start, time.time(), damaged_slices, self._third_copies_time)
+        )
+        self._start, self._third_copies_time = None, None
 
     def record_panics(self) -> None:
         """Finds in the logs the crashes that coincided with an injected kill or a failpoint."""
@@ -424,11 +436,14 @@ class FaultInjector:
         for node in self._list_affected_nodes(plan):
             self.cluster.signal_node(node, signal_number)
 
+    def _find_host_nodes(self, node: str) -> list[str]:
+        return next((nodes for nodes in self.hosts if node in nodes), [node])
+
     def _list_affected_nodes(self, plan: FaultPlan) -> list[str]:
         if plan.kind in HOST_KINDS:
-            return next((nodes for nodes in self.hosts if plan.node in nodes), [plan.node])
-        if plan.kind == HOLDER_OUTAGE:
-            return self._stopped_holders
+            return self._find_host_nodes(plan.node)
+        if plan.kind in (HOLDER_OUTAGE, LOST_DISKS, LOST_ZONE):
+            return self._correlated_nodes
         if plan.kind in ("rollback", STALE_CLOCKS):
             return self.cluster.list_nodes("coordinator")
         return self.cluster.list_nodes() if plan.kind in ("cluster-restart", PARTIAL_RESTORE) else [plan.node]

@@ -56,6 +56,7 @@ def build_round(number):
 
 FIRST, SECOND = build_round(1), build_round(2)
 FAILED_FETCH = Fetch(2, None, None, 5, "unavailable", 240, 241)
+LOST_DISKS = MachineFault("lost-disks", ["aggregator-0", "aggregator-1"], "lost", 235, 250)
 WITHOUT_SITE_3 = {
     "outcome": replace(SECOND["outcome"], accepted=[1, 2], refused=[{"site": 3, "reason": "dropped_silent"}]),
     "fetch": replace(SECOND["fetch"], digest=compute_output_digest(2, [1, 2])),
@@ -243,6 +244,14 @@ CASES = {
             "fault": MachineFault("holder-outage", ["aggregator-0", "aggregator-1"], "intact", 210, 240),
         },
         {"availability"},
+    ),
+    "unreadable after two lost disks without third copies": (
+        {"failed": FAILED_FETCH, "fault": replace(LOST_DISKS, third_copies_time=190)},
+        set(),
+    ),
+    "unreadable after two lost disks with third copies": (
+        {"failed": FAILED_FETCH, "fault": replace(LOST_DISKS, third_copies_time=232)},
+        {"P1"},
     ),
     "abort by the operator": ({**ABORTED, "abort": Abort(2, 215, 216)}, set()),
     "node crash": ({"incident": Incident("a exited by itself", 205)}, {"availability"}),

@@ -9,6 +9,8 @@ from tests.faults.machine_faults import (
     DEGRADATION_KINDS,
     HOLDER_OUTAGE,
     HOST_KINDS,
+    LOST_DISKS,
+    LOST_ZONE,
     MEMBERSHIP_KINDS,
     PARTIAL_RESTORE,
     STALE_CLOCKS,
@@ -33,6 +35,11 @@ CASES = {
     "site outage": Options(22, round_count=2, has_site_outage=True),
     "holder outage": Options(23, round_count=2, upload_seconds=4, kinds=(HOLDER_OUTAGE,)),
     "stale clocks": Options(24, round_count=4, kinds=(STALE_CLOCKS,)),
+    "lost disks": Options(25, round_count=4, kinds=(LOST_DISKS,)),
+    "lost zone": Options(26, round_count=3, host_count=3, kinds=(LOST_ZONE,)),
+    "setting changes": Options(
+        27, round_count=4, kinds=("kill", "cluster-restart", "rollback"), has_setting_changes=True
+    ),
     "two hosts": Options(10, round_count=4, host_count=2, kinds=HOST_KINDS),
     "three hosts": Options(11, round_count=4, host_count=3, kinds=HOST_KINDS),
     "cache": Options(14, round_count=4, has_cache=True),
