@@ -63,7 +63,7 @@ works only if every accepted site has stayed. That needs a new log entry and new
 after two site timeouts, which a restart of a process fits in, but the reboot of a machine may not.
 
 No abort helps without a second failure domain, or without a holder of an optimizer's base: the next round would wait for the same machines. Those rounds
-keep their accepted work and wait.
+keep their accepted work and wait. Without the base that ends at the deadline, so that the sites get an answer. The lack of a second domain extends the deadline, as the promises say.
 
 ## 10,000 sites
 
