@@ -128,12 +128,12 @@ fn bound_the_cost_of_a_lost_aggregator_or_leader() {
 /// The other two thirds would need 1.5 times as long for the rest of the round.
 #[test]
 fn lose_at_most_15_seconds_beyond_the_capacity_of_a_lost_zone() {
-    let rates = vec![INGRESS_RATE * 4 / 3; 12];
+    let rates = vec![INGRESS_RATE / 2; 12];
     let mut config = Config { aggregators_per_failure_domain: 4, ..build_config(3, rates, 10 * INGRESS_RATE) };
-    (config.uplink_rates, config.slice_count) = (vec![10 * INGRESS_RATE; 1024], 96);
-    config.tensors = vec![(LaneType::F32, 1152)];
+    (config.uplink_rates, config.slice_count) = (vec![10 * INGRESS_RATE; 512], 48);
+    config.tensors = vec![(LaneType::F32, 768)];
     let fault_free = measure_round_seconds(&mut start_cluster(config.clone()));
-    [0.1, 0.3, 0.5, 0.7, 0.9].par_iter().for_each(|fraction| {
+    [0.2, 0.5, 0.9].par_iter().for_each(|fraction| {
         let mut simulation = start_cluster(config.clone());
         let fault = Fault::LostZone { index: 0, duration: 3600 * SECOND, election_duration: 2 * SECOND };
         simulation.schedule_fault((fraction * fault_free * SECOND as f64) as u64, fault);

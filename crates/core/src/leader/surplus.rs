@@ -115,8 +115,8 @@ fn list_unrepaired_files(manifest: &Acceptance, aggregators: &Aggregators) -> Ve
 }
 
 impl Leader {
-    /// Returns whether a quarantined file of `key` cannot be the last copy of a sum that the log counts on.
-    fn is_sum_replaced(&self, state: &ClusterState, key: SumKey) -> bool {
+    /// Returns whether the quarantined file of `key` on `keeper` cannot be the last copy of a sum that the log counts on.
+    fn is_sum_replaced(&self, state: &ClusterState, keeper: &Aggregator, key: SumKey) -> bool {
         // Its sites still have their updates, and the round may need the space to compute it again.
         let is_unaccepted = state.get_live_round().is_some_and(|round| {
             round.shape.round == key.name.round
@@ -126,6 +126,7 @@ impl Leader {
         // Two copies that remain of three must be read first, because neither was the source of a replacement.
         let expected_count = match state.get_live_round() {
             Some(round) if round.shape.round == key.name.round => MIN_COPY_COUNT,
+            _ if keeper.sums.contains(&key) => MIN_COPY_COUNT,
             _ => count_expected_copies(state, &self.aggregators, Aggregator::can_store),
         };
         let is_verified = |holder: &Aggregator| holder.are_copies_counted() && !holder.is_verifying();
@@ -145,7 +146,7 @@ impl Leader {
             let is_deletable = |&key: &SumKey| {
                 let is_ordered = entry.replaced_sums.binary_search(&key).is_ok();
                 entry.is_up()
-                    && (is_ordered || forced_files.contains(&(index, key)) || self.is_sum_replaced(state, key))
+                    && (is_ordered || forced_files.contains(&(index, key)) || self.is_sum_replaced(state, entry, key))
             };
             (index, Vec::from_iter(entry.cold.quarantined_keys.iter().copied().filter(is_deletable)))
         };
