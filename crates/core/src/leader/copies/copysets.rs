@@ -25,34 +25,40 @@ pub(super) struct Copysets {
 
 /// How many slices of one sum each aggregator holds.
 struct Loads {
-    counts: BTreeMap<AggregatorIndex, usize>,
-    ascending: BTreeSet<(usize, AggregatorIndex)>,
-    /// One more than an even share, so that the last slices still have a choice.
-    quota: usize,
+    /// Each aggregator's count and quota. A quota is one more than its share, so that the last slices still have a choice.
+    entries: BTreeMap<AggregatorIndex, (isize, isize)>,
+    /// By the count minus the quota.
+    ascending: BTreeSet<(isize, AggregatorIndex)>,
 }
 
 impl Loads {
-    fn new(ring: &[AggregatorIndex], holders: &[Vec<AggregatorIndex>]) -> Self {
-        let mut counts = BTreeMap::from_iter(ring.iter().map(|&index| (index, 0)));
-        holders.iter().flatten().for_each(|&index| *counts.entry(index).or_default() += 1);
-        let ascending = counts.iter().map(|(&index, &count)| (count, index)).collect();
-        Self { counts, ascending, quota: MAX_COPY_COUNT * holders.len() / ring.len() + 1 }
+    fn new(speeds: &[(AggregatorIndex, f64)], holders: &[Vec<AggregatorIndex>]) -> Self {
+        let count_per_speed = (MAX_COPY_COUNT * holders.len()) as f64 / speeds.iter().map(|it| it.1).sum::<f64>();
+        let quotas = speeds.iter().map(|&(index, speed)| (index, (0, (speed * count_per_speed) as isize + 1)));
+        let mut entries = BTreeMap::from_iter(quotas);
+        holders.iter().flatten().for_each(|&index| entries.entry(index).or_default().0 += 1);
+        let ascending = entries.iter().map(|(&index, &(count, quota))| (count - quota, index)).collect();
+        Self { entries, ascending }
     }
 
     fn get_count(&self, index: AggregatorIndex) -> usize {
-        self.counts.get(&index).copied().unwrap_or(0)
+        self.entries.get(&index).map_or(0, |&(count, _)| count as usize)
     }
 
-    /// Returns by how much one more slice would take `index` over the quota.
-    fn count_excess(&self, index: AggregatorIndex) -> usize {
-        (self.get_count(index) + 1).saturating_sub(self.quota)
+    /// Returns the count minus the quota.
+    fn get_load(&self, index: AggregatorIndex) -> isize {
+        self.entries.get(&index).map_or(0, |(count, quota)| count - quota)
+    }
+
+    /// Returns by how much one more slice would take `index` over its quota.
+    fn count_excess(&self, index: AggregatorIndex) -> isize {
+        (self.get_load(index) + 1).max(0)
     }
 
     fn add_slice(&mut self, index: AggregatorIndex) {
-        let count = self.counts.entry(index).or_default();
-        self.ascending.remove(&(*count, index));
-        *count += 1;
-        self.ascending.insert((*count, index));
+        self.ascending.remove(&(self.get_load(index), index));
+        self.entries.entry(index).or_default().0 += 1;
+        self.ascending.insert((self.get_load(index), index));
     }
 }
 
@@ -83,15 +89,15 @@ impl Copysets {
         }
     }
 
-    /// Adds a copy of each slice that has two `holders`, as far as the aggregators of `ring` can receive them.
+    /// Adds a copy of each slice that has two `holders`, as far as the aggregators can receive them. Their shares follow `speeds`.
     pub fn plan_sum(
         &mut self,
-        ring: &[AggregatorIndex],
+        speeds: &[(AggregatorIndex, f64)],
         holders: &[Vec<AggregatorIndex>],
         destinations: &mut impl Destinations,
     ) {
         self.record_sum(holders);
-        let mut loads = Loads::new(ring, holders);
+        let mut loads = Loads::new(speeds, holders);
         let pairs = holders.iter().enumerate().filter_map(|(slice, it)| Some((slice, Pair::try_from(&it[..]).ok()?)));
         let mut partners: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         for (_, [first, second]) in pairs.clone() {
@@ -142,7 +148,7 @@ impl Copysets {
         let candidates = known.iter().chain(partners[&first].union(&partners[&second])).copied();
         candidates.filter(can_receive).chain([least_loaded]).min_by_key(|&index| {
             let completed_count = Reverse(count_completed_pairs(index));
-            (loads.count_excess(index), !known.contains(&index), completed_count, loads.get_count(index))
+            (loads.count_excess(index), !known.contains(&index), completed_count, loads.get_load(index))
         })
     }
 }

@@ -212,13 +212,14 @@ impl ThirdCopies {
             queued_bytes: BTreeMap::new(),
             queues: BTreeMap::new(),
         };
-        let ring = aggregators.build_ring();
+        let speeds =
+            Vec::from_iter(aggregators.build_ring().into_iter().map(|index| (index, aggregators[index].speed)));
         for (priority, rounds) in waiting_rounds {
             builder.usable_bytes = self.collect_usable_bytes(aggregators, priority, now);
             let manifests = iterate_hot().chain(cold_batch).filter(|manifest| rounds.contains(manifest.name.round.0));
             for sum in manifests.flat_map(Acceptance::iterate_sums) {
                 let mut destinations = SumDestinations { builder: &mut builder, sum };
-                copysets.plan_sum(&ring, &list_holders(sum, aggregators), &mut destinations);
+                copysets.plan_sum(&speeds, &list_holders(sum, aggregators), &mut destinations);
             }
         }
         builder.queues
