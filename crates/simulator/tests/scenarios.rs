@@ -70,6 +70,8 @@ fn move_slices_away_from_a_slow_aggregator_and_remember_it() {
         let ratio = measure_round_seconds(&mut simulation) / compute_lower_bound_seconds(&rates);
         let move_count = simulation.statistics.slice_move_count;
         assert!(ratio <= 1.1 && move_count == 5, "ratio {ratio} after {move_count} moves");
+        // The lower bound does not count the third copies, which would share the links with the next round.
+        simulation.run_until("every slice has three copies", 5 * SECOND, Simulation::has_expected_copies);
         let shards = simulation.get_state().get_shards().iter().enumerate();
         let owned = shards.filter(|(_, shard)| shard.owner == "aggregator-5");
         slow_shards.push(owned.map(|(slice, shard)| (slice, shard.epoch)).collect::<Vec<_>>());
