@@ -11,6 +11,7 @@ import math
 import os
 import sys
 import tempfile
+import weakref
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
@@ -62,6 +63,8 @@ class TensorView(NamedTuple):
     storage: _native.Storage | None = None
     reference: _native.Storage | None = None
     """Serves the reads instead of `storage`, at the same offsets."""
+    owner: object = None
+    """Keeps what `storage` refers to allocated."""
 
     def select_region(self, offsets: Sequence[int], sizes: Sequence[int]) -> "TensorView":
         # An empty shard can have fewer dimensions than its tensor.
@@ -281,8 +284,9 @@ def build_view(name: str, tensor: Any, *, is_target: bool = False) -> TensorView
         )
     if not (is_torch and _devices.is_streamed(tensor)):
         return view
-    storage = _native.Storage.wrap_device_tensor(_devices.DeviceTensor(name, tensor))
-    return view._replace(address=0, byte_strides=compute_byte_strides(view.shape, item_size), storage=storage)
+    owner, byte_strides = _devices.DeviceTensor(name, tensor), compute_byte_strides(view.shape, item_size)
+    storage = _native.Storage.wrap_device_tensor(weakref.proxy(owner))
+    return view._replace(address=0, byte_strides=byte_strides, storage=storage, owner=owner)
 
 
 class HostTensors:

@@ -9,6 +9,7 @@ mod errors;
 mod ranks;
 mod residual;
 mod storage;
+mod storage_file;
 mod strided;
 mod tensors;
 mod undo_log;

@@ -1,31 +1,22 @@
 //! Where a tensor's elements are: at an address of the caller, or at an offset in a `Storage`.
 
-use std::fs::File;
 use std::hash::{Hash, Hasher};
-use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::os::fd::{BorrowedFd, RawFd};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use memmap2::{MmapMut, MmapRaw};
-use parking_lot::Mutex;
 use pyo3::exceptions::PyMemoryError;
 use pyo3::prelude::*;
 use shardfold_core::error::{Error, ErrorCode, Result};
 
+use crate::storage_file::StorageFile;
 use crate::strided::StridedMemory;
 
 enum Medium {
     Memory(MmapRaw),
-    /// The kernel serializes the writes to a file, and a thread that waits there spins. One that waits for
-    /// `write_lock` sleeps.
-    File {
-        file: File,
-        path: PathBuf,
-        write_lock: Mutex<()>,
-    },
-    /// A `shardfold._devices.DeviceTensor`.
+    File(StorageFile),
+    /// A weak proxy of a `shardfold._devices.DeviceTensor`, so that no task of an ended call retains its memory.
     Device(Py<PyAny>),
 }
 
@@ -50,12 +41,12 @@ impl Storage {
         Ok(Self(Arc::new(Medium::Memory(memory))))
     }
 
-    /// Errors name `path`.
+    /// Errors name `directory`.
     #[staticmethod]
-    fn open_file(descriptor: RawFd, path: PathBuf) -> PyResult<Self> {
+    fn open_file(descriptor: RawFd, directory: PathBuf) -> PyResult<Self> {
         // SAFETY: The caller keeps the file open until this call returns.
         let file = unsafe { BorrowedFd::borrow_raw(descriptor) }.try_clone_to_owned()?.into();
-        Ok(Self(Arc::new(Medium::File { file, path, write_lock: Mutex::default() })))
+        Ok(Self(Arc::new(Medium::File(StorageFile::new(file, directory)))))
     }
 
     #[staticmethod]
@@ -156,7 +147,7 @@ impl Elements {
     }
 
     pub fn is_blocking(&self) -> bool {
-        matches!(self.write.get_medium(), Some(Medium::File { .. } | Medium::Device(_)))
+        matches!(self.write.get_medium(), Some(Medium::File(_) | Medium::Device(_)))
     }
 
     /// Without `may_block`, it returns `false` where it would wait for a disk or a device.
@@ -168,17 +159,7 @@ impl Elements {
         match self.read.get_medium() {
             // SAFETY: The caller or `self.read.storage` keeps the elements allocated.
             None | Some(Medium::Memory(_)) => unsafe { memory.read_bytes(offset, buffer) },
-            Some(Medium::File { file, .. }) if !may_block => {
-                let outcome = memory.try_visit_runs(offset, buffer.len(), |position, range| {
-                    read_cached_bytes(file, position, &mut buffer[range]).then_some(()).ok_or(())
-                });
-                return Ok(outcome.is_ok());
-            }
-            Some(Medium::File { file, path, .. }) => memory
-                .try_visit_runs(offset, buffer.len(), |position, range| {
-                    file.read_exact_at(&mut buffer[range], position as u64)
-                })
-                .map_err(|error| build_file_error("read", path, error))?,
+            Some(Medium::File(file)) => return file.read_runs(memory, offset, buffer, may_block),
             Some(Medium::Device(_)) if !may_block => return Ok(false),
             Some(Medium::Device(tensor)) => memory.try_visit_runs(offset, buffer.len(), |position, range| {
                 call_device(tensor, "read_bytes", position, buffer[range.clone()].as_mut_ptr(), range.len())
@@ -194,32 +175,13 @@ impl Elements {
         match self.write.get_medium() {
             // SAFETY: The caller or `self.write.storage` keeps the elements allocated.
             None | Some(Medium::Memory(_)) => unsafe { memory.write_bytes(offset, bytes) },
-            Some(Medium::File { file, path, write_lock }) => {
-                let _guard = write_lock.lock();
-                memory
-                    .try_visit_runs(offset, bytes.len(), |position, range| {
-                        file.write_all_at(&bytes[range], position as u64)
-                    })
-                    .map_err(|error| build_file_error("write", path, error))?
-            }
+            Some(Medium::File(file)) => file.write_runs(memory, offset, bytes)?,
             Some(Medium::Device(tensor)) => memory.try_visit_runs(offset, bytes.len(), |position, range| {
                 call_device(tensor, "write_bytes", position, bytes[range.clone()].as_ptr(), range.len())
             })?,
         }
         Ok(())
     }
-}
-
-/// Returns whether the page cache had all of `buffer`.
-fn read_cached_bytes(file: &File, position: usize, buffer: &mut [u8]) -> bool {
-    let vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
-    // SAFETY: `vector` is `buffer`.
-    let byte_count = unsafe { libc::preadv2(file.as_raw_fd(), &vector, 1, position as libc::off_t, libc::RWF_NOWAIT) };
-    byte_count == buffer.len() as isize
-}
-
-fn build_file_error(action: &str, path: &Path, error: io::Error) -> Error {
-    Error::new(ErrorCode::InvalidFile, format!("cannot {action} a file in {}: {error}", path.display()))
 }
 
 /// Takes the GIL, which PyTorch releases during the copy.

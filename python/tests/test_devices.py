@@ -150,6 +150,14 @@ def test_error_of_a_device_names_the_tensor(device_cluster, device, monkeypatch)
         device_cluster.connect_operator().publish(build_state(device, a=1), new_layout=True)
 
 
+@on_streamed_devices
+def test_streamed_temporary_copy_is_refused(device_cluster, device):
+    operator = device_cluster.connect_operator()
+    operator.publish(build_state(device, a=1), new_layout=True)
+    with pytest.raises(shardfold.InvalidInputError, match="'a' is a temporary copy"):
+        operator.fetch_into(build_state(device, a=2))
+
+
 @requires_gpu
 def test_calls_wait_for_the_kernels_of_another_stream(device_cluster):
     operator, client = device_cluster.connect_operator(), device_cluster.connect_site(1)

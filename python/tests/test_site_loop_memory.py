@@ -1,9 +1,12 @@
 """The copies of the model that `SiteLoop` keeps: their memory, their files, and the arithmetic on them."""
 
+import json
 import multiprocessing
 import resource
 import time
+import zlib
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import ml_dtypes
@@ -12,6 +15,7 @@ import pytest
 from support import SUM_OF_DELTAS, TIMEOUT_SECONDS
 
 import shardfold
+from shardfold._site_loop.passes import Pass
 from shardfold._site_loop.updates import UpdateStore
 
 pytestmark = pytest.mark.timeout(TIMEOUT_SECONDS)
@@ -109,6 +113,45 @@ def test_deltas_of_all_float_dtypes_have_the_reference_bits(operator, client, tm
             loop.submit()
     for name, array in operator.fetch_arrays(base + 4)[1].items():
         np.testing.assert_array_equal(array, served[base + 4][name], name, strict=True)
+
+
+def test_checksum_of_a_saved_update_is_the_crc32_of_its_bytes(operator, client, tmp_path):
+    """Earlier releases computed it in one piece. A pass combines those of its chunks and tensors."""
+    model = {name: np.zeros(size, np.float32) for name, size in [("a", 200_001), ("b", 0), ("c", 70_000)]}
+    base = operator.publish(model, new_layout=True)["round"]
+    operator.abort_round(operator.open_round(base=base, max_staleness=1, **OPTIONS)["round"])
+    with suppress(InterruptedError), shardfold.SiteLoop(client, model, state_directory=tmp_path) as loop:
+        next(iter(loop))
+        for array in model.values():
+            array += np.arange(array.size)
+        loop.submit()
+        raise InterruptedError
+    line, _, values = (tmp_path / "rank-0-of-1/1.tensors").read_bytes().partition(b"\n")
+    assert values == b"".join(array.tobytes() for array in model.values())
+    header = json.loads((tmp_path / "rank-0-of-1/1.json").read_text())
+    assert header["tensor_checksums"] == [zlib.crc32(line + b"\n"), zlib.crc32(values)]
+
+
+@pytest.mark.parametrize("max_staleness", [0, 1])
+def test_submit_that_is_interrupted_after_its_pass_can_be_repeated(
+    operator, client, tmp_path, monkeypatch, max_staleness
+):
+    """With staleness, the first pass has replaced the start with the delta."""
+    vector, run_jobs = np.full(8, 5, np.float32), Pass.run_jobs
+
+    def interrupt_pass(*arguments, **options):
+        run_jobs(*arguments, **options)
+        raise KeyboardInterrupt
+
+    base = start_rounds(operator, vector, max_staleness=max_staleness)
+    with shardfold.SiteLoop(client, vector, state_directory=tmp_path, last_round=base + 1) as loop:
+        for _ in loop:
+            vector += 2
+            with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+                patch.setattr(Pass, "run_jobs", interrupt_pass)
+                loop.submit()
+            loop.submit()
+    assert operator.fetch_arrays(base + 1)[1]["vector"].tolist() == [7] * 8
 
 
 def start_without_disk_space(client, state_directory):

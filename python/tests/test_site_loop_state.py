@@ -1,9 +1,10 @@
-"""The `state_directory` of `SiteLoop`: damaged files, its lock, and the files of release 0.3.0."""
+"""The `state_directory` of `SiteLoop`: damaged files, its lock, and the files of earlier releases."""
 
 import json
 import os
 import select
 import signal
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from functools import partial
@@ -92,6 +93,21 @@ def test_update_that_release_0_3_0_saved_is_submitted(cluster, operator, base, t
     (directory / "4.json").write_text(json.dumps(header))
     line = b'[[[{"name": "vector", "dtype": "F32", "shape": [8], "is_averaged": true}, false]], {}]\n'
     (directory / "4.tensors").write_bytes(line + build_vector(SAVED_DELTA).tobytes())
+    assert commit_after_restart(cluster, base, tmp_path) == {SAVED_DELTA}
+
+
+def test_update_that_release_0_6_0_saved_is_submitted(cluster, operator, base, tmp_path):
+    """Its tensors follow an unpadded line, which selects PyTorch."""
+    directory, values = tmp_path / "rank-0-of-1", build_vector(SAVED_DELTA).tobytes()
+    directory.mkdir()
+    line = b'[[[{"name": "vector", "dtype": "F32", "shape": [8], "is_averaged": true}, true]], {}]\n'
+    header = {"serial": 4, "site": 1, "weight": 2, "kind": "deltas", "base": base, "model_origin": 0}
+    header |= {"base_opened_at_ms": operator.get_round(base)["opened_at_ms"], "round": None}
+    header |= {"loop_id": "0123456789abcdef", "parent_serials": [], "parent_rounds": [], "ended_round": base}
+    header["tensor_checksums"] = [zlib.crc32(line), zlib.crc32(values)]
+    header["checksum"] = zlib.crc32(json.dumps(header, sort_keys=True).encode())
+    (directory / "4.json").write_text(json.dumps(header))
+    (directory / "4.tensors").write_bytes(line + values)
     assert commit_after_restart(cluster, base, tmp_path) == {SAVED_DELTA}
 
 

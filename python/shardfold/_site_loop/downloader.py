@@ -63,6 +63,7 @@ class Downloader:
     def close(self) -> None:
         self._worker.cancellation.set()
         self._executor.shutdown()
+        self.future = Future()  # The last one refers to buffers.
 
     def record_resize(self) -> None:
         self.has_model_changed = True

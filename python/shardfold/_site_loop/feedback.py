@@ -5,7 +5,7 @@ continue, so no state of the site can count a residual twice. journal/error-feed
 """
 
 from collections.abc import Iterator, Mapping
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import replace
 from functools import partial
 from itertools import chain, product
@@ -110,12 +110,14 @@ class ErrorFeedback:
 
     def record_commit(self) -> None:
         """Runs before the committed update's files are deleted, and `delete_earlier_files` after that."""
-        self._wait_for_save()
+        if saving := self._saving:
+            self._saving = None
+            self._worker.run_on_all_ranks("the save of the residual", saving.result)
         self._committed, self._offered = self._offered, None
 
     def discard_offer(self) -> None:
-        offered, self._offered = self._offered, None
-        self._wait_for_save()
+        offered, saving, self._offered, self._saving = self._offered, self._saving, None, None
+        wait([saving] if saving else [])
         if offered and self._files:
             self._files.delete_update(offered.header.serial)
 
@@ -130,11 +132,6 @@ class ErrorFeedback:
         for rank_count, files_by_rank in self._list_files().items():
             for files in files_by_rank if rank_count != self._worker.rank_count else ():
                 files.retain_updates(set())
-
-    def _wait_for_save(self) -> None:
-        if saving := self._saving:
-            self._saving = None
-            self._worker.run_on_all_ranks("the save of the residual", saving.result)
 
     def _list_files(self) -> dict[int, list[UpdateFiles]]:
         """Returns the files that this rank can see, by rank count and in the order of the ranks."""

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
 from typing import Any
 
+from shardfold._devices import wait_for_kernels
 from shardfold._sharding import Shards
 from shardfold._site_loop.buffers import BufferPool, Buffers
 from shardfold._site_loop.passes import Job, Pass
@@ -148,7 +149,10 @@ class LocalModel:
         return None
 
     def select_tensors(self, base: Mapping[str, Any]) -> dict[str, Any]:
-        """Returns the local tensors of the buffers in `base`. Fails unless they still fit those."""
+        """Returns the local tensors of the buffers in `base`. Fails unless they still fit those.
+
+        No kernel uses them afterwards, so the caller can sample them on any stream.
+        """
         tensors = {}
         for stored_name, buffer in base.items():
             for name in self._get_local_names(stored_name):
@@ -164,6 +168,7 @@ class LocalModel:
                 if dtype != buffer.dtype and not {dtype, buffer.dtype} <= set(FLOAT_DTYPES):
                     raise build_change_error(name, f"has changed its dtype from {buffer.dtype} to {dtype}")
                 self._checked_names.add(name)
+        wait_for_kernels(filter(is_torch_tensor, tensors.values()))
         return tensors
 
     def load_values(

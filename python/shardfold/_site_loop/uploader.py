@@ -13,6 +13,7 @@ from shardfold._site_loop.updates import DamagedUpdateError, PendingUpdate, Upda
 from shardfold._site_loop.worker import WAIT_TIMEOUT_SECONDS, Worker, logger
 from shardfold.errors import (
     AbortedError,
+    InvalidInputError,
     InvalidValueError,
     LayoutMismatchError,
     MissedRoundError,
@@ -273,7 +274,7 @@ class Uploader:
 
         try:
             receipt = worker.run_on_all_ranks(f"the upload to round {round}", submit_tensors)[worker.rank]
-        except ShardfoldError:
+        except (RefusedError, AbortedError, InvalidInputError):
             self._feedback.discard_offer()
             raise
         self._feedback.record_commit()

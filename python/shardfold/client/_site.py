@@ -23,7 +23,7 @@ from shardfold._arguments import (
 )
 from shardfold._exchange import Exchange
 from shardfold._progress import PollCallback, ProgressOption, build_timeout_check, report_progress
-from shardfold._ranks import Collective, RankArguments
+from shardfold._ranks import Collective, RankArguments, open_source
 from shardfold._sharding import find_group
 from shardfold._state_dicts import (
     alias_tensors,
@@ -214,14 +214,8 @@ class Client:
 
     def _check_value_limits(self, update: Tensors, base: int, group: "ProcessGroup | None") -> None:
         """Raises `ValueLimitError` if `submit` would, and makes no offer."""
-        opening: AbstractContextManager[_native.TensorSet | RankArguments]
-        with self._start_collective(update, group) as collective:
-            if collective:
-                opening = collective.connect_ranks(collective.view_parts(HostTensors))
-            else:
-                opening = nullcontext(HostTensors(update).native)
-            with opening as source:
-                self._get_native().check_value_limits(source, base, self._add_cancellation(None))
+        with self._start_collective(update, group) as collective, open_source(update, collective) as source:
+            self._get_native().check_value_limits(source, base, self._add_cancellation(None))
 
     def submit(
         self,
@@ -385,7 +379,7 @@ class Client:
     ) -> int:
         """Like `fetch`, but overwrites `target`, such as `model.state_dict()`, in place.
 
-        What it overwrites in host memory is saved in `TMPDIR`, and written back if the call fails or is
+        What it overwrites is saved in `TMPDIR`, and written back if the call fails or is
         interrupted. With `restore_on_error=False` nothing is saved, and `target` can then hold a mix of old
         and unverified values; the exception has a note that says so. Nothing is written after the call ends.
         Float32 tensors take the values of a BF16 result exactly.
