@@ -40,11 +40,13 @@ def explain_round(cluster, round_number):
     return cluster.run_command("round", "explain", round_number).expect_success()
 
 
-def upload_later_passes(cluster, workload, **options):
+def upload_later_passes(cluster, workload, min_cohort=None, **options):
     """Returns the round, the frozen submit of LOST_SITE and the other submits."""
     round_number = cluster.open_round(pass_size=PASS_SIZE, **options)
     # A late offer discards speculative work, so all offers are logged before a block is complete.
-    offering = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(300))
+    offering = workload.start_submits(
+        cluster, round_number, max_rate=workload.get_rate(300), min_cohort=min_cohort
+    )
     cluster.wait_for_offers(round_number, offering)
     frozen = offering.pop(LOST_SITE)
     frozen.send_signal(signal.SIGSTOP)
@@ -102,6 +104,18 @@ def test_no_mask_is_computed_from_a_sum_that_one_site_dominates(start_cluster, t
     workload.check_commit(cluster, round_number, submits)
     frozen.kill()
     assert (explain_round(cluster, round_number)["masked_bytes"] == 0) == (heavy_site_count == 1)
+
+
+def test_no_mask_is_computed_from_fewer_sites_than_min_cohort(start_cluster, tmp_path):
+    """The previous test has masks in this round, whose first pass keeps PASS_SIZE - 1 sites."""
+    workload = build_workload(tmp_path / "updates", heavy_site_count=PASS_SIZE)
+    cluster = start_cluster(workload.model_path, workload.sites, site_timeout="5m")
+    options = {"min_cohort": PASS_SIZE, "min_sites": PASS_SIZE}
+    round_number, frozen, submits = upload_later_passes(cluster, workload, **options)
+    cluster.run_command("site", "revoke", LOST_SITE).expect_success()
+    workload.check_commit(cluster, round_number, submits)
+    frozen.kill()
+    assert explain_round(cluster, round_number)["masked_bytes"] == 0
 
 
 @pytest.mark.parametrize("scaled_lanes", [slice(None), slice(100)], ids=["all", "few"])

@@ -10,6 +10,7 @@ import pytest
 from tests.support.cluster import Cluster
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY, wait_until
 from tests.test_backup import create_backup, restore_backup
+from tests.test_keys import add_operator
 
 
 def test_rolling_upgrade_drops_no_site_and_gates_new_entries(start_cluster, workload):
@@ -133,3 +134,54 @@ def test_rolling_upgrade_from_the_previous_release(start_cluster, workload, role
         assert settings["max_magnitude"] == pytest.approx(2**100)
         workload.run_round(clients)
     assert settings["max_norm_ratio"] == 1000
+
+
+@pytest.mark.skipif(
+    "SHARDFOLD_PREVIOUS_BINARY" not in os.environ, reason="SHARDFOLD_PREVIOUS_BINARY is not set"
+)
+def test_access_rules_wait_for_the_upgrade_from_the_previous_release(start_cluster, workload):
+    binary = Path(os.environ["SHARDFOLD_PREVIOUS_BINARY"])
+    previous = start_cluster(
+        workload.model_path, workload.sites, binary=binary, coordinators=1, aggregators=2
+    )
+    current, reader = Cluster(previous.directory), previous.get_output_path(".toml")
+    earlier_admin = add_operator(previous, "earlier")
+
+    for node in previous.list_nodes("coordinator") + previous.list_nodes("aggregator"):
+        round_number = current.open_round([1, 2])
+        for result in (
+            current.run_command("operator", "add", "alice", role="reader", output=reader),
+            current.run_command("settings", "set", read_access="contributors"),
+            current.run_command("round", "attach", 1, metric="accuracy=1"),
+            workload.start_submit(current, 1, round_number, min_cohort=2).wait_for_exit(),
+        ):
+            assert result.expect_error(EXIT_REFUSED)["error"] == "upgrade_required"
+        submits = workload.start_submits(current, round_number, [1, 2], metric="loss=1")
+        workload.check_commit(current, round_number, submits)
+        assert current.show_round(round_number)["metrics"] == {}
+        current.fetch_round(round_number, site=3)
+        current.kill_nodes(node)
+        current.start_nodes(node)
+        current.wait_until_healthy()
+
+    wait_until(
+        lambda: current.run_command("settings", "set", read_access="contributors").exit_code == 0,
+        "raised feature version",
+    )
+    current.run_command(
+        "operator", "add", "alice", role="reader", output=reader, profile=earlier_admin
+    ).expect_success()
+    current.run_command("round", "open", profile=reader).expect_error(EXIT_REFUSED, "needs the role rounds")
+    round_number = previous.open_round([1, 2])
+    submits = {
+        1: workload.start_submit(previous, 1, round_number),
+        2: workload.start_submit(current, 2, round_number, metric="loss=1", min_cohort=2),
+    }
+    workload.check_commit(previous, round_number, submits)
+    assert current.show_round(round_number)["metrics"] == {"loss": 1}
+    previous.fetch_round(round_number, site=1)
+    refusal = previous.run_command("fetch", previous.get_output_path(), site=3)
+    refusal.expect_error(EXIT_REFUSED, "read_access")
+    records = current.run_command("audit", "readers").lines[:-1]
+    assert [record["is_complete"] for record in records] == [False, False, False, True]
+    assert records[-1]["sites"] == [1]

@@ -50,6 +50,10 @@ class ValueLimitError(MissedRoundError):
     """The update's norm or largest magnitude is above the operator's limit."""
 
 
+class SmallCohortError(MissedRoundError):
+    """The round's `min_sites` is below `min_cohort`. No offer was made, so the round still waits."""
+
+
 class DroppedError(MissedRoundError):
     """The site was dropped during the upload. `code` gives the reason."""
 
@@ -69,6 +73,7 @@ _CLASS_BY_CODE: dict[str, type[ShardfoldError]] = {
     "late": LateError,
     "stale_base": StaleBaseError,
     "value_limit": ValueLimitError,
+    "small_cohort": SmallCohortError,
     "dropped_silent": DroppedError,
     "dropped_slow": DroppedError,
     "dropped_overtime": DroppedError,

@@ -63,6 +63,11 @@ class Outlier(TypedDict):
     median: float
 
 
+class RoundMetrics(TypedDict):
+    round: int
+    metrics: dict[str, float]
+
+
 class RoundOutliers(TypedDict):
     round: int
     sites: list[Outlier]
@@ -112,6 +117,9 @@ class RoundView(_RoundBase):
     refused: list[Refusal]
     abort_reason: str | None
     is_hidden_from_sites: bool
+    metrics: dict[str, float]
+    metric_site_counts: dict[str, int]
+    evaluation: dict[str, float]
     imported_step_count: int
 
 
@@ -186,6 +194,8 @@ class ClusterStatus(TypedDict):
     tolerated_failure_count: int | None
     missing_third_copy_round_count: int | None
     outliers: RoundOutliers | None
+    latest_metrics: RoundMetrics | None
+    evaluations: list[RoundMetrics]
     archives: list[dict[str, Any]]
     warnings: list[str]
 
@@ -241,7 +251,19 @@ class RoundRecord(TypedDict):
     abort_reason: str | None
     layout_id: str
     result_digest: str | None
+    metrics: dict[str, float]
+    metric_site_counts: dict[str, int]
+    evaluation: dict[str, float]
     sites: list[SiteRecord]
+
+
+class ReaderRecord(TypedDict):
+    """Who has received the keys of a round. Without `is_complete`, others may have too."""
+
+    round: int
+    sites: list[int]
+    operators: list[str]
+    is_complete: bool
 
 
 class ActionRecord(TypedDict):

@@ -10,6 +10,7 @@ use shardfold_config::parse_duration;
 use shardfold_core::error::Result;
 use shardfold_core::ids::{NodeName, RoundId, SiteId, Version};
 use shardfold_core::layout::{LaneType, Layout};
+use shardfold_core::metrics::MetricValues;
 use shardfold_core::model::Model;
 use shardfold_core::protocol::control::{RoundChange, RoundOptions, Schedule};
 use shardfold_core::protocol::optimizer_options::OptimizerOptions;
@@ -25,6 +26,7 @@ pub enum Call {
     ListRounds {},
     ListRoundRecords { after: RoundId },
     ListActions { after: Version },
+    ListReaders { after: RoundId },
     GetReceipt { round: RoundId, site: Option<SiteId> },
     WaitRound { round: RoundId },
     WaitNextRound { after: RoundId },
@@ -32,6 +34,7 @@ pub enum Call {
     OpenRound { options: RoundArguments, base: Option<RoundId> },
     RollBack { round: RoundId },
     ChangeRound { round: RoundId, change: RoundChange },
+    AttachMetrics { round: RoundId, metrics: MetricValues },
     ExplainRound { round: RoundId },
     SetSchedule { every: Option<String>, options: RoundArguments, is_base_latest: bool },
     ClearSchedule {},
@@ -85,6 +88,7 @@ pub async fn run_call(client: Client, call: Call) -> Result<Value> {
         Call::ListRounds {} => json!(client.list_rounds().await?),
         Call::ListRoundRecords { after } => json!(client.list_round_records(after).await?),
         Call::ListActions { after } => json!(client.list_actions(after).await?),
+        Call::ListReaders { after } => json!(client.list_readers(after).await?),
         Call::GetReceipt { round, site } => json!(client.get_receipt(round, site).await?),
         Call::WaitRound { round } => json!(client.wait_round(round).await?),
         Call::WaitNextRound { after } => json!(client.wait_next_round(after).await?),
@@ -92,6 +96,7 @@ pub async fn run_call(client: Client, call: Call) -> Result<Value> {
         Call::OpenRound { options, base } => json!(client.open_round(options.build_options(base, None)?).await?),
         Call::RollBack { round } => json!(client.roll_back(round).await?),
         Call::ChangeRound { round, change } => json!(client.change_round(round, change).await?),
+        Call::AttachMetrics { round, metrics } => json!(client.attach_metrics(round, metrics).await?),
         Call::ExplainRound { round } => json!(client.explain_round(round).await?),
         Call::SetSchedule { every, options, is_base_latest } => {
             let every = resolve_interval(every.as_deref().map(parse_duration).transpose()?, options.quorum.is_some())?;

@@ -86,6 +86,8 @@ struct UploadArguments {
     updates: Option<shardfold_core::update_kind::UpdateKind>,
     #[serde(default)]
     is_unchanged_allowed: bool,
+    min_cohort: Option<std::num::NonZeroU32>,
+    metrics: shardfold_core::metrics::MetricValues,
     max_rate: Option<String>,
     #[serde(with = "UntilArgument")]
     until: Until,
@@ -206,6 +208,8 @@ impl Client {
             updates: arguments.updates,
             is_unchanged_allowed: arguments.is_unchanged_allowed,
             max_rate: parse_max_rate(arguments.max_rate)?,
+            min_cohort: arguments.min_cohort,
+            metrics: arguments.metrics,
             until: arguments.until,
             is_uncompressed: arguments.is_uncompressed,
             reference,

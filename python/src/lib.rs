@@ -27,6 +27,12 @@ fn run_command_line(py: Python<'_>, self_command: Vec<OsString>, arguments: Vec<
     py.detach(|| shardfold::run_command_line(arguments))
 }
 
+/// Raises the error that an offer with `metrics`, a JSON object, would get.
+#[pyfunction]
+fn check_metrics(metrics: &str) -> PyResult<()> {
+    shardfold_core::metrics::check_metrics(&errors::parse_arguments(metrics)?).map_err(errors::convert_error)
+}
+
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
@@ -35,6 +41,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(ranks::generate_rank_credentials, module)?)?;
     module.add_function(wrap_pyfunction!(combine::run_pass, module)?)?;
     module.add_function(wrap_pyfunction!(combine::has_only_zeros, module)?)?;
+    module.add_function(wrap_pyfunction!(check_metrics, module)?)?;
     module.add_class::<storage::Storage>()?;
     module.add_class::<client::Client>()?;
     module.add_class::<client::RoundResult>()?;

@@ -10,6 +10,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::archive::ArchiveReply;
 use shardfold_core::protocol::assignment::HeldSum;
+use shardfold_core::role::OperatorRole;
 use shardfold_core::sum_name::SumKey;
 use shardfold_transport::object_store::STALL_TIMEOUT;
 use shardfold_transport::{FrameReader, FrameWriter};
@@ -32,7 +33,7 @@ pub async fn serve_import(
     mut reader: FrameReader,
     mut writer: FrameWriter,
 ) -> io::Result<()> {
-    if !identity.is_operator() {
+    if identity.check_role(OperatorRole::Rounds).is_err() {
         let error = Error::new(ErrorCode::Unauthorized, format!("{identity} may not import optimizer state"));
         return send_reply(&mut writer, ArchiveReply::Failed(error)).await;
     }

@@ -7,9 +7,11 @@ use std::time::Duration;
 use shardfold_config::{Credentials, IdentityFile, Profile};
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::access::{AccessChange, AccessView, TrustedCas};
 use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::role::OperatorRole;
 use shardfold_core::settings::{NodeRole, NodeSpec};
 use shardfold_transport::ca_chain::CaChain;
 use shardfold_transport::pki::{CertificateAuthority, describe_credentials};
@@ -53,10 +55,14 @@ impl Client {
         self.control.run_call(|| self.control.request_credentials(build_request, self.timeout)).await
     }
 
-    pub async fn add_operator(&self, name: String) -> Result<Credentials> {
+    pub async fn add_operator(&self, name: String, role: OperatorRole) -> Result<Credentials> {
+        // An earlier release would skip the role, and add an administrator.
+        if !role.is_admin() {
+            self.call(Request::CheckFeatureVersion(FeatureVersion::V7)).await?;
+        }
         let tagger = RequestTagger::default();
         let build_request = |request_pem| {
-            tagger.tag_request(Cow::Owned(Request::AddOperator { name: name.clone(), request_pem })).into_owned()
+            tagger.tag_request(Cow::Owned(Request::AddOperator { name: name.clone(), request_pem, role })).into_owned()
         };
         self.control.run_call(|| self.control.request_credentials(build_request, self.timeout)).await
     }

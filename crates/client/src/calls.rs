@@ -4,6 +4,7 @@ use shardfold_core::constant::Constant;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::ids::{NodeName, RoundId, SiteId};
+use shardfold_core::metrics::{MetricValues, check_metrics};
 use shardfold_core::protocol::control::{
     MAX_PAGE_LENGTH, NewSite, Request, Response, RoundChange, RoundOptions, Schedule,
 };
@@ -49,6 +50,12 @@ impl Client {
 
     pub async fn change_round(&self, round: RoundId, change: RoundChange) -> Result<RoundView> {
         self.call_for_round(Request::ChangeRound { round, change }).await
+    }
+
+    /// Adds `metrics` to the evaluation of the committed `round`.
+    pub async fn attach_metrics(&self, round: RoundId, metrics: MetricValues) -> Result<RoundView> {
+        check_metrics(&metrics)?;
+        self.call_for_round(Request::AttachMetrics { round, metrics }).await
     }
 
     pub async fn get_round(&self, round: RoundId) -> Result<RoundView> {

@@ -7,7 +7,9 @@ use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::ids::{RoundId, SiteId, Version};
 use shardfold_core::model::Model;
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_core::protocol::records::{ActionRecord, Inclusion, RecordGaps, RoundRecord, SignedReceipt};
+use shardfold_core::protocol::records::{
+    ActionRecord, Inclusion, ReaderRecord, RecordGaps, RoundRecord, SignedReceipt,
+};
 use shardfold_transport::receipt::verify_signature;
 
 use crate::client::{Client, expect_response};
@@ -24,6 +26,11 @@ impl Client {
     /// Returns the next actions after `after`, or none at the end.
     pub async fn list_actions(&self, after: Version) -> Result<Vec<ActionRecord>> {
         expect_response!(self.call(Request::ListActions { after }).await?, Response::Actions(page) => page)
+    }
+
+    /// Returns the readers of the next committed rounds after `after`, or none at the end.
+    pub async fn list_readers(&self, after: RoundId) -> Result<Vec<ReaderRecord>> {
+        expect_response!(self.call(Request::ListReaders { after }).await?, Response::Readers(page) => page)
     }
 
     pub async fn get_record_gaps(&self) -> Result<RecordGaps> {

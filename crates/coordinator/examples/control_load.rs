@@ -120,7 +120,14 @@ async fn main() -> Result<()> {
     let opened = operator.call(&Request::OpenRound { request_id: rand::random(), options }, RETRY_FOR).await?;
     let Response::Round(view) = opened else { bail!("no round") };
     let (round, offer) = (view.round, Offer { weight: 1, digest: Digest([1; 32]), ..Offer::default() });
-    let offer = Request::Offer { round, offer, layout_id: vector.layout_id, base: None, waited_ms: 0 };
+    let offer = Request::Offer {
+        round,
+        offer,
+        layout_id: vector.layout_id,
+        base: None,
+        waited_ms: 0,
+        metrics: Default::default(),
+    };
     leader.measure_phase("offer", run_sites(sites, |site| send_request(site, offer.clone()))).await?;
 
     let poll_until_done = |site: ControlClient| async move {

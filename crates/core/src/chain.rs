@@ -4,6 +4,7 @@
 //! bytes on any machine at any time.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,9 @@ pub struct Offer {
     /// a content proof.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_content_proof: bool,
+    /// No mask of the round is computed from fewer sites. The log clears it before feature version 7.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_cohort: Option<NonZeroU32>,
 }
 
 impl Offer {

@@ -33,6 +33,8 @@ pub enum ErrorCode {
     ValueLimit,
     /// The site declared weights and the round takes deltas, or the reverse.
     UpdateKindMismatch,
+    /// The round's `min_sites` is below the site's `min_cohort`. Only a client creates this code.
+    SmallCohort,
     Declined,
     /// Dropped: the site sent nothing for `site_timeout`.
     DroppedSilent,

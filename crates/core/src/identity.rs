@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{NodeName, SiteId};
+use crate::role::OperatorRole;
 
 /// The operator that a cluster is created with.
 pub const FIRST_OPERATOR_NAME: &str = "operator";
@@ -19,6 +20,9 @@ pub enum Identity {
     Operator {
         name: Cow<'static, str>,
         generation: u32,
+        /// Only a cluster with feature version 7 issues another role than `Admin`.
+        #[serde(default, skip_serializing_if = "OperatorRole::is_admin")]
+        role: OperatorRole,
     },
     Coordinator(NodeName),
     Aggregator(NodeName),
@@ -30,12 +34,29 @@ pub enum Identity {
 }
 
 impl Identity {
-    pub const FIRST_OPERATOR: Self = Self::Operator { name: Cow::Borrowed(FIRST_OPERATOR_NAME), generation: 0 };
+    pub const FIRST_OPERATOR: Self =
+        Self::Operator { name: Cow::Borrowed(FIRST_OPERATOR_NAME), generation: 0, role: OperatorRole::Admin };
     /// What a holder of the CA's key signs for itself. No operator can have this name, so it cannot be revoked.
-    pub const AUTHORITY: Self = Self::Operator { name: Cow::Borrowed("(authority)"), generation: 0 };
+    pub const AUTHORITY: Self =
+        Self::Operator { name: Cow::Borrowed("(authority)"), generation: 0, role: OperatorRole::Admin };
 
+    /// Returns an administrator.
     pub fn build_operator(name: &str, generation: u32) -> Self {
-        Self::Operator { name: name.to_owned().into(), generation }
+        Self::build_operator_with_role(name, generation, OperatorRole::Admin)
+    }
+
+    pub fn build_operator_with_role(name: &str, generation: u32, role: OperatorRole) -> Self {
+        Self::Operator { name: name.to_owned().into(), generation, role }
+    }
+
+    /// Fails unless this is an operator with the `required` role or a higher one.
+    pub fn check_role(&self, required: OperatorRole) -> Result<()> {
+        let message = match *self {
+            Self::Operator { role, .. } if role >= required => return Ok(()),
+            Self::Operator { role, .. } => format!("{self} has the role {role}, and this needs the role {required}"),
+            _ => format!("{self} may not make this request"),
+        };
+        Err(Error::new(ErrorCode::Unauthorized, message))
     }
 
     pub fn is_operator(&self) -> bool {
@@ -88,7 +109,7 @@ impl Revocations {
 
     pub fn is_revoked(&self, identity: &Identity) -> bool {
         match identity {
-            Identity::Operator { name, generation } => self.operators.get(&**name).is_some_and(|revocation| {
+            Identity::Operator { name, generation, .. } => self.operators.get(&**name).is_some_and(|revocation| {
                 *generation <= revocation.last_generation && Some(*generation) != revocation.kept_generation
             }),
             Identity::Coordinator(name) | Identity::Aggregator(name) => self.removed_nodes.contains(name),

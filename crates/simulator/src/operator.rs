@@ -88,6 +88,10 @@ impl Simulation {
                         report: None,
                     });
                 }
+                // A round has committed while the leader logged the reader.
+                Some(Response::Pending) if simulation.get_state().get_latest_kept_round() != latest_round => {
+                    simulation.read_latest_round()
+                }
                 Some(response) => assert!(latest_round.is_none(), "P1: GetDownload got {response:?}"),
                 None => {}
             }
@@ -135,8 +139,14 @@ impl Simulation {
             if is_one_of_several && self.draw_fault(0.05) {
                 self.events.schedule(Process::Operator, delay + SECOND, move |simulation| {
                     if simulation.get_state().get_round(id).is_ok_and(|round| round.members.contains_key(&site)) {
-                        let request =
-                            Request::Offer { round: id, offer: conflicting_offer, layout_id, base: None, waited_ms: 0 };
+                        let request = Request::Offer {
+                            round: id,
+                            offer: conflicting_offer,
+                            layout_id,
+                            base: None,
+                            waited_ms: 0,
+                            metrics: Default::default(),
+                        };
                         simulation.call_leader(Process::Operator, identity, request, move |simulation, response| {
                             match response {
                                 Some(Response::Error(_)) if simulation.is_site_revoked(index) => {}

@@ -79,8 +79,14 @@ impl Simulation {
         self.crash_site(index);
         let Some(submission) = self.sites[index].submission.clone() else { return };
         let (round, offer) = (submission.round, submission.update.offer);
-        let request =
-            Request::Offer { round, offer, layout_id: submission.layout_id, base: submission.base, waited_ms: 0 };
+        let request = Request::Offer {
+            round,
+            offer,
+            layout_id: submission.layout_id,
+            base: submission.base,
+            waited_ms: 0,
+            metrics: Default::default(),
+        };
         self.events.schedule(Process::Site(index), delay, move |simulation| {
             let identity = get_identity(index, &submission);
             simulation.history.record_readiness(round, get_site_id(index), simulation.events.get_now_ms());

@@ -132,7 +132,14 @@ impl State {
 
     fn offer_update(&mut self, site: SiteId) -> Option<()> {
         let offer = Offer { weight: 1, ..Offer::default() };
-        self.change_round(Command::Offer { round: ROUND, site, offer, base: None, waited_ms: 0 })
+        self.change_round(Command::Offer {
+            round: ROUND,
+            site,
+            offer,
+            base: None,
+            waited_ms: 0,
+            metrics: Default::default(),
+        })
     }
 
     fn check_invariant(&mut self, condition: bool, violation: &'static str) {

@@ -11,6 +11,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::UnixMillis;
 use shardfold_core::protocol::access::CertificateRecord;
+use shardfold_core::role::OperatorRole;
 use time::{Duration, OffsetDateTime};
 
 use crate::ca_chain::CaChain;
@@ -205,7 +206,9 @@ fn build_parameters(common_name: &str, validity: Duration) -> CertificateParams 
 
 fn encode_identity(identity: &Identity) -> String {
     match identity {
-        Identity::Operator { name, generation } => format!("operator:{name}:{generation}"),
+        Identity::Operator { name, generation, role: OperatorRole::Admin } => format!("operator:{name}:{generation}"),
+        // Releases before 0.7.0 refuse this name, so none of their nodes takes it for an administrator's.
+        Identity::Operator { name, generation, role } => format!("{role}:{name}:{generation}"),
         Identity::Coordinator(name) => format!("coordinator:{name}"),
         Identity::Aggregator(name) => format!("aggregator:{name}"),
         Identity::Site { site, generation } => format!("site:{site}:{generation}"),
@@ -215,9 +218,10 @@ fn encode_identity(identity: &Identity) -> String {
 fn decode_identity(common_name: &str) -> Option<Identity> {
     match common_name.split_once(':') {
         None => (common_name == "operator").then_some(Identity::FIRST_OPERATOR),
-        Some(("operator", rest)) => {
+        Some((prefix @ ("operator" | "rounds" | "reader"), rest)) => {
             let (name, generation) = rest.split_once(':')?;
-            Some(Identity::build_operator(name, generation.parse().ok()?))
+            let role = if prefix == "operator" { OperatorRole::Admin } else { prefix.parse().ok()? };
+            Some(Identity::build_operator_with_role(name, generation.parse().ok()?, role))
         }
         Some(("coordinator", name)) => Some(Identity::Coordinator(name.into())),
         Some(("aggregator", name)) => Some(Identity::Aggregator(name.into())),

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias, Union
 
 from shardfold._arguments import Rate, convert_weight
+from shardfold._metrics import Metrics, convert_metrics
 from shardfold._progress import ProgressOption
 from shardfold._ranks import Collective
 from shardfold._sharding import Shards, find_group, select_shards
@@ -90,6 +91,7 @@ class SiteLoop:
     `apply_pending` adds the site's own deltas that `base` does not include yet to the loaded values.
     `allow_unchanged` submits tensors that the iteration did not change, which are otherwise refused.
     `allow_stale_optimizer` accepts an optimizer that keeps a copy of the weights from before a load.
+    `min_cohort` declines each round whose `min_sites` is lower, and is passed to `Client.submit`.
     Other arguments are those of `Client.fetch_into`. With DTensors or a `group`, every rank runs the loop.
     """
 
@@ -108,6 +110,7 @@ class SiteLoop:
         apply_pending: bool = True,
         allow_unchanged: bool = False,
         allow_stale_optimizer: bool = False,
+        min_cohort: int | None = None,
         skip_frozen: bool = False,
         tied: Mapping[str, str] | None = None,
         max_rate: Rate | None = None,
@@ -118,6 +121,8 @@ class SiteLoop:
             raise build_argument_error(f"{client.profile} is an operator's profile; SiteLoop needs a site's")
         if low_memory and state_directory is None:
             raise build_argument_error("low_memory=True needs a state_directory for the loop's copies")
+        if min_cohort is not None and (type(min_cohort) is not int or not 1 <= min_cohort < 2**32):
+            raise build_argument_error(f"min_cohort={min_cohort!r}; expected a number of sites from 1")
         self.model = model
         self.receipts: list[Receipt] = []
         """One for each update that the loop has seen committed."""
@@ -130,6 +135,7 @@ class SiteLoop:
         self._apply_pending = apply_pending
         self._allow_unchanged = allow_unchanged
         self._allow_stale_optimizer = allow_stale_optimizer
+        self._min_cohort = min_cohort
         self._skip_frozen = skip_frozen
         self._tied = dict(tied or {})
         self._transfer_options = {"max_rate": max_rate, "progress": progress}
@@ -162,7 +168,11 @@ class SiteLoop:
             cleanup.callback(self._training_check.end_iteration)
             worker = Worker(self._client, self._group, f"{loop_id}/upload")
             self._store = self._open_store(cleanup)
-            upload_options = {**options, "allow_unchanged": self._allow_unchanged}
+            upload_options = {
+                **options,
+                "allow_unchanged": self._allow_unchanged,
+                "min_cohort": self._min_cohort,
+            }
             pool = self._store.pool if self._store else BufferPool()
             cleanup.callback(self._release_buffers, pool)
             self._frozen, saves = FrozenTensors(pool), ThreadPoolExecutor(1, "shardfold-save")
@@ -230,10 +240,10 @@ class SiteLoop:
                 case _:
                     return
 
-    def submit(self, weight: int = 1) -> None:
+    def submit(self, weight: int = 1, *, metrics: Metrics | None = None) -> None:
         """Copies the model's weights or delta, whichever the rounds take, and uploads that in the background.
 
-        An iteration that does not call this declines its round.
+        An iteration that does not call this declines its round. The offer has rank 0's `metrics`.
         """
         if self._iteration is None or self._base is None:
             raise build_argument_error("call SiteLoop.submit at most once in each iteration")
@@ -243,6 +253,7 @@ class SiteLoop:
                 f"the ranks passed the weights {[weight, *other_weights]}; pass the site's on every rank"
             )
             raise build_argument_error(message)
+        values = self._worker.run_on_all_ranks("the metrics", lambda: convert_metrics(metrics))[0]
         base, (kind, parents) = self._base, self._iteration
         model = self._worker.run_locally("the check of the training", lambda: self._check_training(base))
         check_tied_copies(self._worker, model)
@@ -256,7 +267,7 @@ class SiteLoop:
         origin = base.description["origin"]
         header = UpdateHeader(self._serial, self._site, weight, kind, base.round, base.opened_at_ms, origin)
         header.loop_id, header.parent_serials = self._loop_id, [parent.header.serial for parent in parents]
-        header.ended_round = self._ended_round
+        header.ended_round, header.metrics = self._ended_round, values
         header.parent_rounds = [
             update.header.round or 0
             for update in self._committed_updates
@@ -387,6 +398,12 @@ class SiteLoop:
         if newest is None:
             return ("reload", None) if base else None
         self._known_round = newest["round"]
+        if is_awaiting_offer(newest) and newest["min_sites"] < (self._min_cohort or 0):
+            message = "Declining round %d: its min_sites=%d is below min_cohort=%d"
+            logger.warning(message, newest["round"], newest["min_sites"], self._min_cohort)
+            with suppress(RefusedError, AbortedError):
+                self._client.decline_round(newest["round"])
+            raise TimeoutError
         # The uploader is about to learn the outcome of any other round, which decides what is pending.
         undecided_round = newest["round"] if is_live(newest) and not newest["refused"] else None
         has_changed = pending_rounds != [update.header.round for update, _ in self._uploads]
@@ -512,7 +529,7 @@ class SiteLoop:
                 self._resize_model(error, self._downloader.description)
             return self._reload_model(self._requested_round)
         except RefusedError as error:
-            if error.code != "expired":
+            if error.code not in ("expired", "not_invited"):
                 raise
             return self._start_download() if self._base else self._reload_model()
         if self._base is None:

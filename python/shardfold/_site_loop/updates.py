@@ -49,6 +49,7 @@ class UpdateHeader:
     """The rounds of the parents that were committed by then."""
     ended_round: int = 0
     """The newest round that had ended by then. The other parents can enter only later ones."""
+    metrics: dict[str, float] = field(default_factory=dict)
 
 
 @dataclass

@@ -244,6 +244,8 @@ class Uploader:
                 if error.code in ("value_limit", "conflict", "expired", "not_found"):
                     decline_round(worker, selection)
                     break
+                if error.code == "small_cohort":
+                    decline_round(worker, selection)
                 if not isinstance(error, MissedRoundError | AbortedError) and error.code != "declined":
                     raise
             logger.warning(
@@ -267,6 +269,7 @@ class Uploader:
                 weight=header.weight,
                 base=header.base,
                 updates=header.kind,
+                metrics=header.metrics,
                 reference=reference,
                 group=worker.group,
                 **self._options,

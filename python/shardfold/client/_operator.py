@@ -1,12 +1,15 @@
 """The calls that only an operator can make."""
 
 import json
+import os
 from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Literal, cast
 
 from shardfold._arguments import Duration, Rate, format_duration, format_rate
+from shardfold._command import run_command
+from shardfold._metrics import Metrics, convert_metrics
 from shardfold._progress import ProgressOption
-from shardfold._tensors import Update, convert_update
+from shardfold._tensors import FilePath, Update, convert_update
 from shardfold.client._site import Client
 from shardfold.errors import build_argument_error
 from shardfold.optimizer import Optimizer
@@ -15,6 +18,7 @@ from shardfold.views import (
     ClusterStatus,
     Explanation,
     NodeStatus,
+    ReaderRecord,
     Receipt,
     ResultDtype,
     RoundRecord,
@@ -137,6 +141,10 @@ class Operator(Client):
         """Lets only operators download the result of `round`. Call it before the sites submit."""
         return self._change_round(round, "HideFromSites")
 
+    def attach_metrics(self, round: int, metrics: Metrics) -> RoundView:
+        """Adds `metrics` to the `evaluation` of the committed `round`. Every role may do this."""
+        return cast(RoundView, self._call("attach_metrics", round=round, metrics=convert_metrics(metrics)))
+
     def explain_round(self, round: int) -> Explanation:
         """Says what `round` is waiting for, or what it waited for longest."""
         return cast(Explanation, self._call("explain_round", round=round))
@@ -197,6 +205,12 @@ class Operator(Client):
             after = page[-1]["version"]
             yield from page
 
+    def iterate_readers(self, after: int = 0) -> Iterator[ReaderRecord]:
+        """Yields who has received the keys of each committed round above `after`."""
+        while page := self._call("list_readers", after=after):
+            after = page[-1]["round"]
+            yield from page
+
     def get_status(self) -> ClusterStatus:
         return cast(ClusterStatus, self._call("get_status"))
 
@@ -222,6 +236,16 @@ class Operator(Client):
     def set_max_magnitude(self, limit: float | None) -> None:
         """Refuses each offer with a value whose magnitude is above `limit`. None removes the limit."""
         self._call("set_update_limit", statistic="max_magnitude", limit=limit and float(limit))
+
+    def set_read_access(self, access: Literal["all", "contributors"]) -> None:
+        """With "contributors", a site reads only the rounds that include it or that it is to train from."""
+        self._call("change_settings", values=[{"read_access": access}])
+
+    def add_operator(
+        self, name: str, output: FilePath, *, role: Literal["admin", "rounds", "reader"] = "admin"
+    ) -> None:
+        """Admits an operator, and writes its profile to the new file `output`."""
+        run_command("operator", "add", name, role=role, output=os.fspath(output), profile=self.profile)
 
     def revoke_site(self, site: int) -> None:
         self._call("revoke_site", site=site)

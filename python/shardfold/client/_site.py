@@ -22,6 +22,7 @@ from shardfold._arguments import (
     format_rate,
 )
 from shardfold._exchange import Exchange
+from shardfold._metrics import Metrics, convert_metrics
 from shardfold._progress import PollCallback, ProgressOption, build_timeout_check, report_progress
 from shardfold._ranks import Collective, RankArguments, open_source
 from shardfold._sharding import find_group
@@ -180,12 +181,17 @@ class Client:
         description: str,
         weight: object = 1,
         reference: Update | None = None,
+        metrics: Metrics | None = None,
         **options: Any,
     ) -> Receipt:
-        def encode_options() -> str:
-            return encode_arguments(
-                {**options, "weight": convert_weight(weight), "is_uncompressed": not self.compression}
-            )
+        def encode_options(values: dict[str, float]) -> str:
+            common = {"weight": convert_weight(weight), "is_uncompressed": not self.compression}
+            return encode_arguments({**options, **common, "metrics": values})
+
+        def encode_common_options() -> str:
+            """The ranks' metrics may differ, but an invalid one fails all ranks."""
+            convert_metrics(metrics)
+            return encode_options({})
 
         def view_tensors(tensors: Tensors) -> HostTensors:
             if "round" not in options:
@@ -197,7 +203,7 @@ class Client:
         opening: AbstractContextManager[Path | _native.TensorSet | RankArguments]
         with self._start_collective(update, group) as collective:
             if collective:
-                collective.check_equal_arguments("upload", encode_options)
+                collective.check_equal_arguments("upload", encode_common_options)
                 opening = collective.connect_ranks(collective.view_parts(view_tensors))
             elif isinstance(update, str | os.PathLike):
                 opening = nullcontext(convert_update(update))
@@ -207,7 +213,7 @@ class Client:
                 receipt = self._get_native().upload(
                     source,
                     self._convert_reference(reference, options.get("round")),
-                    encode_options(),
+                    encode_options(convert_metrics(metrics)),
                     self._add_cancellation(on_poll),
                 )
         return cast(Receipt, json.loads(receipt))
@@ -226,6 +232,8 @@ class Client:
         base: int | None = None,
         updates: UpdateKind | None = None,
         allow_unchanged: bool = False,
+        min_cohort: int | None = None,
+        metrics: Metrics | None = None,
         reference: Update | None = None,
         max_rate: Rate | None = None,
         until: Literal["accepted", "committed"] = "committed",
@@ -238,13 +246,15 @@ class Client:
         in host memory are read in place and must not change until the call returns. Calling again with the
         same update resumes the upload or reports its outcome. With `updates`, a round that takes the other
         kind refuses the update. Weights that equal the base, and a delta of zeros, raise
-        `UnchangedUpdateError` unless `allow_unchanged` is set.
+        `UnchangedUpdateError` unless `allow_unchanged` is set. A round whose `min_sites` is below
+        `min_cohort` raises `SmallCohortError`. The round shows the sites' weighted means of `metrics`.
 
         `reference` is an unchanged copy of the round that the update was trained from, and makes an upload of
         weights smaller. The default is the output of the site's last `fetch`, if it is unchanged.
 
         With DTensors or a `group`, every rank of the site makes this call with its own state dict and equal
-        other arguments. `max_rate` then limits each rank, and `reference` is the whole model.
+        other arguments. `max_rate` then limits each rank, `reference` is the whole model, and rank 0's
+        `metrics` count.
         """
         if round is None:
             raise build_argument_error("round=None; expected the number of an open round")
@@ -258,6 +268,8 @@ class Client:
             base=base,
             updates=updates,
             is_unchanged_allowed=bool(allow_unchanged),
+            min_cohort=min_cohort,
+            metrics=metrics,
             reference=reference,
             max_rate=format_rate(max_rate),
             until=until,

@@ -15,6 +15,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::protocol::archive::{ArchivePart, ArchiveReply, MAX_PART_MESSAGE_BYTES, SliceExcerpt};
 use shardfold_core::protocol::assignment::HeldSum;
 use shardfold_core::protocol::data::PING_INTERVAL_MS;
+use shardfold_core::role::OperatorRole;
 use shardfold_core::sum_name::SumKind;
 use shardfold_transport::object_store::{Bytes, StoreClient, StoreResponse, limit_stall};
 use shardfold_transport::{FrameReader, FrameWriter};
@@ -77,7 +78,7 @@ impl Archives {
         mut reader: FrameReader,
         mut writer: FrameWriter,
     ) -> io::Result<()> {
-        if !identity.is_operator() {
+        if identity.check_role(OperatorRole::Rounds).is_err() {
             let error = Error::new(ErrorCode::Unauthorized, format!("{identity} may not archive a round"));
             return send_reply(&mut writer, ArchiveReply::Failed(error)).await;
         }

@@ -18,6 +18,7 @@ use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::data::{
     OPENING_ROUND_TRIP_COUNT, PING_INTERVAL_MS, PUBLISHER_SITE, UploadCommand, UploadCompression,
 };
+use shardfold_core::role::OperatorRole;
 use shardfold_transport::{FrameReader, FrameWriter, read_tcp_info, scale_timeout};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, timeout};
@@ -61,8 +62,10 @@ pub async fn serve_upload(
 ) -> io::Result<()> {
     let (site, kind) = match identity {
         Identity::Site { site, .. } => (site, RoundKind::Average),
-        Identity::Operator { .. } => (PUBLISHER_SITE, RoundKind::Publish),
-        _ => return send_reply(&mut writer, Err(Error::new(ErrorCode::Unauthorized, "a node cannot upload"))).await,
+        _ => match identity.check_role(OperatorRole::Rounds) {
+            Ok(()) => (PUBLISHER_SITE, RoundKind::Publish),
+            Err(error) => return send_reply(&mut writer, Err(error)).await,
+        },
     };
     if let Err(error) = node.check_revocation(&identity) {
         return send_reply(&mut writer, Err(error)).await;

@@ -13,6 +13,7 @@ mod publish;
 mod session;
 mod training_check;
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,8 +21,10 @@ use shardfold_core::chain::Offer;
 use shardfold_core::cluster::OfferLimits;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
+use shardfold_core::metrics::{MetricValues, check_metrics};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::report::SiteReport;
 use shardfold_core::protocol::view::{RoundState, RoundView, SiteOutcome, SiteView};
@@ -55,6 +58,10 @@ pub struct SubmitOptions {
     pub updates: Option<UpdateKind>,
     /// `submit` offers weights that equal the base, and a delta of zeros.
     pub is_unchanged_allowed: bool,
+    /// `submit` refuses a round whose `min_sites` is lower, and no mask is computed from fewer sites.
+    pub min_cohort: Option<NonZeroU32>,
+    /// Sent with the first offer. A cluster below feature version 7 ignores them.
+    pub metrics: MetricValues,
     /// Bytes per second, over all connections.
     pub max_rate: Option<u64>,
     pub until: Until,
@@ -72,6 +79,8 @@ impl Default for SubmitOptions {
             base: None,
             updates: None,
             is_unchanged_allowed: false,
+            min_cohort: None,
+            metrics: MetricValues::new(),
             max_rate: None,
             until: Until::default(),
             is_uncompressed: false,
@@ -129,6 +138,7 @@ impl Client {
 
     async fn check_and_submit(&self, round: RoundId, update: Update, options: &SubmitOptions) -> Result<Receipt> {
         check_weight(options.weight)?;
+        check_metrics(&options.metrics)?;
         let started_at = Instant::now();
         let client = self.select_model(round);
         // A file that cannot be opened fails before the first call.
@@ -219,13 +229,40 @@ impl Client {
             return Err(Error::new(ErrorCode::Unauthorized, message));
         };
         let (round, has_offered) = (view.round, view.offered.contains(site));
-        if has_offered || (view.state == RoundState::Open && view.invited.contains(site)) {
-            return Ok(has_offered);
+        // An earlier offer stays in the round, so the caller must learn its outcome whatever `options` are.
+        if has_offered {
+            return Ok(true);
+        }
+        if view.state == RoundState::Open && view.invited.contains(site) {
+            return self.check_cohort(view, options.min_cohort).await.map(|()| false);
         }
         // A round never reopens or invites more sites, so this offer is refused whatever its digest. Making it
         // records the refusal for the operator, and returns the coordinator's own reason.
         let offer = Offer { weight: options.weight, ..Offer::default() };
         let layout_id = self.get_vector().await?.layout_id;
-        self.call(Request::Offer { round, offer, layout_id, base: options.base, waited_ms: 0 }).await.map(|_| false)
+        self.call(Request::Offer {
+            round,
+            offer,
+            layout_id,
+            base: options.base,
+            waited_ms: 0,
+            metrics: Default::default(),
+        })
+        .await
+        .map(|_| false)
+    }
+
+    async fn check_cohort(&self, view: &RoundView, min_cohort: Option<NonZeroU32>) -> Result<()> {
+        let Some(min_cohort) = min_cohort else { return Ok(()) };
+        let &RoundView { round, min_sites, .. } = view;
+        if min_sites < min_cohort.get() {
+            let message = format!(
+                "round {round} has min_sites={min_sites}, which is below min_cohort={min_cohort}, so no offer was made; \
+                 run `shardfold round decline {round}`, and ask the operator for a higher --min-sites"
+            );
+            return Err(Error::new(ErrorCode::SmallCohort, message));
+        }
+        // An earlier release would skip the value, and could compute masks from fewer sites.
+        self.call(Request::CheckFeatureVersion(FeatureVersion::V7)).await.map(drop)
     }
 }

@@ -200,10 +200,12 @@ impl Session {
         }
         let PreparedUpdate { mut offer, layout_id, .. } = self.update;
         (offer.updates, offer.has_statistics_from_base) = (self.options.updates, self.options.base.is_some());
+        offer.min_cohort = self.options.min_cohort;
         let started_at = Instant::now();
         let build_request = || {
             let waited_ms = (leader_wait + started_at.elapsed()).as_millis() as u64;
-            Cow::Owned(Request::Offer { round: self.round, offer, layout_id, base: self.options.base, waited_ms })
+            let (base, metrics) = (self.options.base, self.options.metrics.clone());
+            Cow::Owned(Request::Offer { round: self.round, offer, layout_id, base, waited_ms, metrics })
         };
         let heartbeat =
             Request::PollSite { round: self.round, known_serial: 0, report: self.build_report(&Targets::default()) };

@@ -158,6 +158,9 @@ impl MockCluster {
                 layout: with_layout.then(|| self.layout.clone()),
             },
             Request::GetRound { round } | Request::WaitRound { round, .. } => Response::Round(RoundView {
+                metrics: Default::default(),
+                metric_site_counts: Default::default(),
+                evaluation: Default::default(),
                 optimizer: None,
                 updates: Default::default(),
                 update_dtype: Default::default(),

@@ -7,11 +7,12 @@ use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use shardfold_core::protocol::view::{ClusterStatus, Health, NodeState};
+use shardfold_core::protocol::view::{ClusterStatus, Health, NodeState, RoundMetrics};
 use shardfold_core::settings::NodeRole;
 
 use crate::consensus::get_metrics;
@@ -209,12 +210,32 @@ fn list_cluster_samples(status: &ClusterStatus) -> Vec<Sample> {
     samples.into_iter().filter_map(|(name, help, value)| Some((name, help, value?))).collect()
 }
 
+fn encode_round_metrics(
+    encoder: &mut DescriptorEncoder,
+    family_name: &str,
+    help: &str,
+    round: Option<&RoundMetrics>,
+) -> fmt::Result {
+    let Some(round) = round else { return Ok(()) };
+    let mut family = encoder.encode_descriptor(family_name, help, None, MetricType::Gauge)?;
+    for (name, value) in &round.metrics {
+        ConstGauge::new(value.0).encode(family.encode_family(&[("name", name.as_str())])?)?;
+    }
+    Ok(())
+}
+
 impl Collector for StateCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let cluster_samples = self.status.lock().as_ref().map(list_cluster_samples).unwrap_or_default();
         for (name, help, value) in self.list_raft_samples().into_iter().chain(cluster_samples) {
             let gauge = ConstGauge::new(value);
             gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
+        }
+        if let Some(status) = self.status.lock().as_ref() {
+            let help = "The sites' weighted mean in the latest committed round that has sites.";
+            encode_round_metrics(&mut encoder, "cluster_site_metric", help, status.latest_metrics.as_ref())?;
+            let help = "The value that an operator has attached to the highest evaluated round.";
+            encode_round_metrics(&mut encoder, "cluster_evaluation_metric", help, status.evaluations.first())?;
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 // Polls status.json and draws it.
 
 import { createElement, fillTable, getElement, setContent, setText } from "./elements.js";
+import { drawMetricCharts } from "./metric_charts.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10000;
@@ -281,6 +282,7 @@ async function refreshPage() {
   drawThroughput(status);
   drawNodes(status);
   if (rounds) drawHistory(rounds);
+  if (rounds) drawMetricCharts(rounds, status.evaluations);
 }
 
 const createLegendEntry = (label, index) => createElement("span", {}, createElement("span", { className: `part-${index}` }), label);

@@ -9,7 +9,7 @@ use axum::http::{HeaderName, header};
 use axum::routing::get;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_core::protocol::view::RoundSummary;
+use shardfold_core::protocol::view::{LISTED_ROUND_COUNT, RoundSummary};
 use tokio::sync::Mutex;
 
 use super::past_round::{ListedRound, RoundDetails};
@@ -18,7 +18,6 @@ use crate::service::Service;
 /// However many browsers poll, the leader is asked at most once in this time.
 const CACHE_LIFETIME: Duration = Duration::from_millis(500);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
-const HISTORY_ROUND_COUNT: usize = 20;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; frame-ancestors 'none'";
 
 struct Page {
@@ -36,6 +35,7 @@ pub fn build_routes(service: Arc<Service>) -> Router {
         .route("/page.css", serve_file("text/css; charset=utf-8", include_str!("page.css")))
         .route("/page.js", serve_file("text/javascript; charset=utf-8", include_str!("page.js")))
         .route("/elements.js", serve_file("text/javascript; charset=utf-8", include_str!("elements.js")))
+        .route("/metric_charts.js", serve_file("text/javascript; charset=utf-8", include_str!("metric_charts.js")))
         .route("/status.json", get(serve_status))
         .with_state(Arc::new(page))
 }
@@ -80,7 +80,7 @@ impl Page {
     async fn update_rounds(&self, rounds: &mut Vec<ListedRound>) -> Option<()> {
         let Response::Rounds(mut summaries) = self.call_leader(&Request::ListRounds).await? else { return None };
         summaries.sort_by_key(|summary| std::cmp::Reverse(summary.round));
-        let listed = &summaries[..summaries.len().min(HISTORY_ROUND_COUNT)];
+        let listed = &summaries[..summaries.len().min(LISTED_ROUND_COUNT)];
         rounds.retain(|round| listed.contains(&round.summary));
         for (index, summary) in listed.iter().enumerate() {
             if rounds.get(index).is_none_or(|round| round.summary != *summary) {

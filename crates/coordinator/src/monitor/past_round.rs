@@ -6,6 +6,7 @@ use serde::Serialize;
 use shardfold_config::format_site_list;
 use shardfold_core::geometry::RoundKind;
 use shardfold_core::ids::{SiteId, UnixMillis};
+use shardfold_core::metrics::MetricValues;
 use shardfold_core::protocol::view::{Explanation, RoundSummary, RoundView};
 
 /// `round show` has the whole lists.
@@ -30,6 +31,7 @@ pub(super) struct RoundDetails {
     /// Sites are text, because JavaScript rounds large numbers.
     last_offer_site: Option<String>,
     outlier_sites: String,
+    metrics: MetricValues,
 }
 
 #[derive(Serialize)]
@@ -82,6 +84,7 @@ impl RoundDetails {
             invited_count: view.invited.len(),
             excluded: list_exclusions(&view),
             abort_reason: view.abort_reason,
+            metrics: view.metrics,
             period_ms: std::array::from_fn(|index| times[index + 1].saturating_sub(times[index])),
             findings: explanation.findings,
             last_offer_site: explanation.last_offer_site.map(|site| site.to_string()),

@@ -31,7 +31,9 @@ use shardfold_core::cluster::Command;
 use shardfold_core::error::Result;
 use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::identity::Identity;
-use shardfold_core::leader::{Attempt, Step, build_leaderless_status, compute_site_poll_ms, is_linearizable};
+use shardfold_core::leader::{
+    Attempt, Step, build_leaderless_status, check_operator_role, compute_site_poll_ms, is_linearizable,
+};
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::view::{ClusterStatus, Health, NodeState, RoundState};
 use shardfold_core::settings::NodeRole;
@@ -157,9 +159,9 @@ impl Service {
     ) -> Response {
         // Some requests of operators are answered without the leader's authorization.
         if let Some(operator) = identity.filter(|identity| identity.is_operator()) {
-            if let Err(error) =
-                self.get_raft_node().storage.machine.read_state().get_revocations().check_identity(operator)
-            {
+            let admission =
+                self.get_raft_node().storage.machine.read_state().get_revocations().check_identity(operator);
+            if let Err(error) = admission.and_then(|()| check_operator_role(operator, request)) {
                 return Response::Error(error);
             }
             if let Request::InstallAuthority { ca_certificate, ca_private_key } = request {

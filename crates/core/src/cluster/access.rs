@@ -11,6 +11,7 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::gateway::build_routed_address;
 use crate::identity::{FIRST_OPERATOR_NAME, Identity, OperatorRevocation};
 use crate::protocol::access::{AccessChange, AccessView, CertificateRecord, OperatorInfo, TrustedCas};
+use crate::role::OperatorRole;
 use crate::settings::NodeSpec;
 
 const MAX_OPERATOR_COUNT: usize = 10_000;
@@ -34,6 +35,9 @@ pub(crate) struct Access {
 struct Operator {
     last_generation: u32,
     is_revoked: bool,
+    /// That of its newest certificate.
+    #[serde(default, skip_serializing_if = "OperatorRole::is_admin")]
+    role: OperatorRole,
 }
 
 impl Default for Access {
@@ -53,6 +57,19 @@ impl Access {
     pub fn has_operator(&self, name: &str) -> bool {
         self.operators.get(name).is_some_and(|operator| !operator.is_revoked)
     }
+
+    /// The earlier profiles of `name` keep their role until they are revoked.
+    fn check_same_role(&self, name: &str, role: OperatorRole) -> Result<()> {
+        let Some(operator) = self.operators.get(name).filter(|known| !known.is_revoked && known.role != role) else {
+            return Ok(());
+        };
+        let known_role = operator.role;
+        let message = format!(
+            "operator {name} has the role {known_role}; pass --role {known_role} for a further profile, or revoke it \
+             before it gets the role {role}"
+        );
+        Err(Error::new(ErrorCode::Conflict, message))
+    }
 }
 
 impl ClusterState {
@@ -70,11 +87,14 @@ impl ClusterState {
         // Checked in the log too, so that two operators cannot revoke each other at once.
         self.revocations.check_identity(caller)?;
         match (change, caller) {
-            (AccessChange::AddOperator { name }, _) => return self.add_operator(caller, name),
-            (AccessChange::RenewOperator, Identity::Operator { name, .. }) => {
-                return self.add_operator(caller, name.to_string());
+            (AccessChange::AddOperator { name, role }, _) => {
+                self.access.check_same_role(&name, role)?;
+                return self.add_operator(caller, name, role);
             }
-            (AccessChange::ConfirmRenewal, Identity::Operator { name, generation }) => {
+            (AccessChange::RenewOperator, Identity::Operator { name, role, .. }) => {
+                return self.add_operator(caller, name.to_string(), *role);
+            }
+            (AccessChange::ConfirmRenewal, Identity::Operator { name, generation, .. }) => {
                 self.revoke_generations(name, Some(*generation))?
             }
             (AccessChange::RenewOperator | AccessChange::ConfirmRenewal, _) => {
@@ -82,8 +102,12 @@ impl ClusterState {
             }
             (AccessChange::RevokeOperator { name }, _) => {
                 let is_caller = matches!(caller, Identity::Operator { name: own, .. } if *own == name);
-                if is_caller || self.access.operators.iter().all(|(other, entry)| *other == name || entry.is_revoked) {
-                    let message = format!("only another operator can revoke {name}; `renew` replaces a leaked profile");
+                let is_other_admin =
+                    |(other, entry): (&String, &Operator)| *other != name && !entry.is_revoked && entry.role.is_admin();
+                if is_caller || !self.access.operators.iter().any(is_other_admin) {
+                    let message = format!(
+                        "only another operator with the role admin can revoke {name}; `renew` replaces a leaked profile"
+                    );
                     return Err(Error::new(ErrorCode::Conflict, message));
                 }
                 self.revoke_operator(name)?
@@ -113,7 +137,7 @@ impl ClusterState {
         if self.is_upgraded() { (self.applied_at_ms / 1000).min(MAX_TIMED_GENERATION) as u32 } else { 0 }
     }
 
-    fn add_operator(&mut self, caller: &Identity, name: String) -> Result<Outcome> {
+    fn add_operator(&mut self, caller: &Identity, name: String, role: OperatorRole) -> Result<Outcome> {
         let is_valid = name.len() <= MAX_NAME_BYTES
             && name.starts_with(|c: char| c.is_ascii_alphanumeric())
             && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-@".contains(c));
@@ -129,7 +153,8 @@ impl ClusterState {
             format!("the cluster is at its limit of {MAX_OPERATOR_COUNT} operator names")
         })?;
         let operator = operators.entry(name.clone()).or_default();
-        *operator = Operator { last_generation: operator.last_generation.max(min_generation) + 1, is_revoked: false };
+        *operator =
+            Operator { last_generation: operator.last_generation.max(min_generation) + 1, is_revoked: false, role };
         let (generation, first_ca_index) = (operator.last_generation, self.access.trusted_cas.first_index);
         self.record_access_event(Change::AdmitOperator { name, generation, issuer: caller.clone(), first_ca_index });
         Ok(Outcome::Generation(generation))
@@ -147,7 +172,7 @@ impl ClusterState {
             .ok_or_else(|| Error::new(ErrorCode::NotFound, format!("operator {name} does not exist")))?;
         // A certificate can be from log entries that a restore has lost.
         let last_generation = operator.last_generation.max(kept_generation.unwrap_or(0)).max(min_generation);
-        *operator = Operator { last_generation, is_revoked: kept_generation.is_none() };
+        *operator = Operator { last_generation, is_revoked: kept_generation.is_none(), ..*operator };
         self.revocations.operators.insert(name.into(), OperatorRevocation { last_generation, kept_generation });
         self.revocations_changed_at = self.version;
         Ok(())
@@ -206,6 +231,7 @@ impl ClusterState {
     pub(crate) fn build_access_view(&self) -> AccessView {
         let describe_operator = |(name, operator): (&String, &Operator)| OperatorInfo {
             name: name.clone(),
+            role: operator.role,
             is_revoked: operator.is_revoked,
             expires_at_ms: (self.find_certificate(&Identity::build_operator(name, 0).to_string()))
                 .map(|record| record.expires_at_ms),

@@ -37,7 +37,7 @@ impl Command {
         let is_recorded = match self {
             Self::Enroll { .. } | Self::ExpireRounds(_) | Self::RaiseFeatureVersion(_) => true,
             Self::ChangeArchive { change: ArchiveChange::Record(_), .. } => false,
-            Self::Offer { .. } | Self::RecordCertificate(_) => false,
+            Self::Offer { .. } | Self::RecordCertificate(_) | Self::RecordReader { .. } => false,
             _ => !caller.is_node() && !matches!(caller, Identity::Site { .. }),
         };
         if !is_recorded {

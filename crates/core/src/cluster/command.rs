@@ -10,6 +10,7 @@ use crate::digest::Digest;
 use crate::error::Error;
 use crate::identity::Identity;
 use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, SliceIndex, Version};
+use crate::metrics::{MetricValue, MetricValues};
 use crate::model::{Model, ModelName};
 use crate::protocol::access::{AccessChange, CertificateRecord};
 use crate::protocol::archive::{ArchiveChange, ArchiveDestination};
@@ -111,6 +112,11 @@ pub enum Command {
         change: AccessChange,
     },
     RecordCertificate(CertificateRecord),
+    /// Precedes the first manifest that gives `reader` the keys of `rounds`.
+    RecordReader {
+        rounds: Vec<RoundId>,
+        reader: Identity,
+    },
     ChangeRound {
         round: RoundId,
         change: RoundChange,
@@ -123,6 +129,14 @@ pub enum Command {
         /// For how long the site has waited for a leader.
         #[serde(default)]
         waited_ms: u64,
+        /// The leader has checked them. They are ignored before feature version 7.
+        #[serde(default, skip_serializing_if = "MetricValues::is_empty")]
+        metrics: MetricValues,
+    },
+    AttachMetrics {
+        round: RoundId,
+        /// Not a map, because the record of an action omits some keys.
+        metrics: Vec<(String, MetricValue)>,
     },
     Decline {
         round: RoundId,

@@ -6,6 +6,7 @@
 use super::{ClusterState, Command};
 use crate::error::{Error, ErrorCode, Result};
 use crate::feature_version::FeatureVersion;
+use crate::protocol::access::AccessChange;
 use crate::protocol::control::{RoundChange, RoundOptions, Schedule};
 use crate::settings::SettingValue;
 
@@ -30,7 +31,10 @@ impl Command {
             }
             Self::ConfirmRemoval { .. } => FeatureVersion::V5,
             Self::SetContentProof { .. } | Self::RepairModels(_) => FeatureVersion::V6,
-            Self::AnnounceRound { .. } => FeatureVersion::V7,
+            Self::ChangeAccess { change: AccessChange::AddOperator { role, .. }, .. } if !role.is_admin() => {
+                FeatureVersion::V7
+            }
+            Self::AnnounceRound { .. } | Self::AttachMetrics { .. } | Self::RecordReader { .. } => FeatureVersion::V7,
             Self::ChangeSettings(values) => {
                 values.iter().map(SettingValue::get_feature_version).fold(FeatureVersion::V7, Ord::max)
             }

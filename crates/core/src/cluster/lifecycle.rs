@@ -10,6 +10,7 @@ use crate::chain::{Offer, RoundShape};
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::ids::{RoundId, SiteId, Version};
+use crate::metrics::MetricValues;
 use crate::protocol::control::{RoundChange, RoundOptions, Schedule};
 use crate::protocol::data::PUBLISHER_SITE;
 use crate::protocol::opening::RoundQuorum;
@@ -204,6 +205,8 @@ impl ClusterState {
             deleted_digest: None,
             is_hidden_from_sites: false,
             is_state_missing: false,
+            site_metrics: BTreeMap::new(),
+            metric_means: BTreeMap::new(),
         }
     }
 
@@ -256,6 +259,7 @@ impl ClusterState {
             round.ended_at_ms = Some(now_ms);
             (round.member_changes, round.offer_delays_ms, round.update_rules.limits) = Default::default();
             round.update_rules.sorted_norms = Default::default();
+            round.finish_metrics();
             self.finish_round(id);
         }
         result
@@ -288,6 +292,7 @@ impl ClusterState {
         offer: Offer,
         base: Option<RoundId>,
         waited_ms: u64,
+        metrics: MetricValues,
     ) -> Result<()> {
         check_argument((1..=MAX_WEIGHT).contains(&offer.weight), || {
             format!("weight is {}, but must be from 1 to {MAX_WEIGHT}", offer.weight)
@@ -302,6 +307,10 @@ impl ClusterState {
         let update_dtype = self.has_feature_version(FeatureVersion::V7).then_some(offer.update_dtype);
         let offer = Offer { update_dtype: update_dtype.unwrap_or_default(), ..offer };
         let offer = Offer { has_statistics_from_base: offer.has_statistics_from_base && has_version_5, ..offer };
+        let min_cohort = offer.min_cohort.filter(|_| self.has_feature_version(FeatureVersion::V7));
+        let offer = Offer { min_cohort, ..offer };
+        let metrics =
+            Some(metrics).filter(|metrics| !metrics.is_empty() && self.has_feature_version(FeatureVersion::V7));
         let is_content_checked = match self.has_feature_version(FeatureVersion::V7) {
             true => self.get_round_limits(self.get_round(id)?).is_content_proof_required,
             false => has_version_5,
@@ -318,6 +327,7 @@ impl ClusterState {
             } else if has_version_5 && round.base.is_none() {
                 round.update_rules.stale_members.extend(base.map(|base| (site, base)));
             }
+            round.site_metrics.extend(metrics.filter(|_| is_new).map(|metrics| (site, metrics)));
             let delay_ms = now_ms.min(round.cutoff_at_ms).saturating_sub(round.opened_at_ms);
             round.offer_delays_ms.extend(is_new.then_some((site, delay_ms)));
             Ok(())

@@ -157,6 +157,7 @@ fn merge_takes_each_setting_from_the_log_that_changed_it() {
         is_content_proof_required: true,
         max_norm_ratio: None,
         copies: 2,
+        read_access: crate::settings::ReadAccess::Contributors,
     };
     for value in changed.into_values() {
         for is_lost in [false, true] {

@@ -20,12 +20,15 @@ mod lost_retention;
 mod lost_revocations;
 #[cfg(test)]
 pub(crate) mod merge_tests;
+mod metrics;
 mod model_repair;
 mod models;
 mod nodes;
 mod norm_ratio;
 mod position_reports;
 mod quorum;
+mod read_access;
+mod readers;
 mod recovery;
 mod request_results;
 mod retention;
@@ -163,6 +166,10 @@ pub struct ClusterState {
     /// See `lost_retention`. It can differ between replicas, so no entry's effect depends on it.
     #[serde(default)]
     may_keep_all_rounds: bool,
+    #[serde(default, skip_serializing_if = "readers::Readers::is_empty")]
+    readers: readers::Readers,
+    #[serde(default, skip_serializing_if = "metrics::Evaluations::is_empty")]
+    evaluations: metrics::Evaluations,
 }
 
 impl Default for ClusterState {
@@ -205,6 +212,8 @@ impl Default for ClusterState {
             deleted_rounds: RoundSet::new(),
             undeleted_manifests: BTreeMap::new(),
             may_keep_all_rounds: false,
+            readers: Default::default(),
+            evaluations: Default::default(),
         }
     }
 }
@@ -229,8 +238,9 @@ impl ClusterState {
     }
 
     fn apply_command(&mut self, previous_version: Version, command: Command) -> Result<Outcome> {
-        let [had_version_4, had_version_5] =
-            [FeatureVersion::V4, FeatureVersion::V5].map(|required| self.has_feature_version(required));
+        let [had_version_4, had_version_5, had_version_7] =
+            [FeatureVersion::V4, FeatureVersion::V5, FeatureVersion::V7]
+                .map(|required| self.has_feature_version(required));
         match command {
             Command::Timeline(command) => self.apply_timeline_command(previous_version, command)?,
             Command::Register { node, disk, boot_id } => {
@@ -278,10 +288,12 @@ impl ClusterState {
             Command::RaiseFeatureVersion(raised) => self.raise_feature_version(raised)?,
             Command::RepairModels(names) => self.repair_models(names),
             Command::MoveSlices(moves) => self.move_slices(moves),
+            Command::RecordReader { rounds, reader } => self.record_reader(&rounds, &reader),
+            Command::AttachMetrics { round, metrics } => self.attach_metrics(round, metrics.into_iter().collect())?,
             Command::AnnounceRound { round } => self.announce_round(round)?,
             Command::ChangeRound { round, change } => self.change_round(round, change)?,
-            Command::Offer { round, site, offer, base, waited_ms } => {
-                self.record_offer(round, site, offer, base, waited_ms)?
+            Command::Offer { round, site, offer, base, waited_ms, metrics } => {
+                self.record_offer(round, site, offer, base, waited_ms, metrics)?
             }
             Command::Decline { round, site } => {
                 self.update_round(round, |round, _| round.decline(site))?;
@@ -312,6 +324,9 @@ impl ClusterState {
         }
         if !had_version_5 && self.has_feature_version(FeatureVersion::V5) {
             self.ambiguous_rounds = self.find_ambiguous_rounds();
+        }
+        if !had_version_7 && self.has_feature_version(FeatureVersion::V7) {
+            self.mark_readers_incomplete();
         }
         Ok(Outcome::Done)
     }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::archives::Archive;
 use super::lost_revocations::LostRevocations;
+use super::metrics::Evaluations;
 use super::models::Models;
 use super::setting_changes::{LostSettings, Setting};
 use super::timeline::{TimelineEnd, Timelines};
@@ -41,6 +42,8 @@ pub struct Configuration {
     pub(super) access: Access,
     #[serde(default)]
     archives: Vec<Archive>,
+    #[serde(default, skip_serializing_if = "Evaluations::is_empty")]
+    evaluations: Evaluations,
 }
 
 impl Configuration {
@@ -164,6 +167,7 @@ impl ClusterState {
             revocations: self.revocations.clone(),
             access: self.access.clone(),
             archives: self.list_started_archives(),
+            evaluations: self.evaluations.clone(),
         }
     }
 
@@ -275,6 +279,7 @@ impl ClusterState {
         }
         if self.has_feature_version(FeatureVersion::V7) {
             self.mark_possible_registrations();
+            self.mark_readers_incomplete();
         }
         if is_v4 {
             self.skip_aggregators(recovery.skipped_aggregators, recovery.wall_time_ms);
@@ -425,7 +430,9 @@ impl ClusterState {
             revocations,
             access,
             archives,
+            evaluations,
         } = other;
+        self.evaluations.merge_values(evaluations);
         self.merge_archives(archives, lost);
         let Revocations { site_generations, mut removed_nodes, operators } = revocations;
         self.merge_access(access, operators, lost);
@@ -487,4 +494,5 @@ fn abort_round(round: &mut Round, now_ms: u64) {
     round.abort(ABORT_REASON.into()).expect("a live round can abort");
     (round.ended_at_ms, round.member_changes) = (Some(now_ms), Vec::new());
     round.update_rules.sorted_norms = Default::default();
+    round.finish_metrics();
 }

@@ -13,6 +13,7 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
+use crate::metrics::{MetricMean, MetricValues};
 use crate::model::{Model, ModelName};
 use crate::protocol::opening::{RoundQuorum, UpdateRules};
 use crate::protocol::view::{QuorumView, RoundState, RoundSummary, SiteOutcome};
@@ -90,6 +91,12 @@ pub struct Round {
     /// The published weights have optimizer state that this round lacks.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_state_missing: bool,
+    /// The metrics of each member's first offer. It is emptied when the round ends.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub site_metrics: BTreeMap<SiteId, MetricValues>,
+    /// Over the accepted sites of a committed round.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub metric_means: BTreeMap<String, MetricMean>,
 }
 
 impl Round {

@@ -107,6 +107,7 @@ impl Fixture {
             offer: build_offer(site),
             base: None,
             waited_ms: 0,
+            metrics: Default::default(),
         }
     }
 
@@ -278,8 +279,14 @@ fn count_repeated_offer_once_and_refuse_other_bytes() {
     let mut fixture = Fixture::new(3, 2, 2);
     fixture.open_round(build_options(None));
     fixture.offer_updates(1..=2);
-    let conflicting =
-        Command::Offer { round: RoundId(1), site: SiteId(1), offer: build_offer(9), base: None, waited_ms: 0 };
+    let conflicting = Command::Offer {
+        round: RoundId(1),
+        site: SiteId(1),
+        offer: build_offer(9),
+        base: None,
+        waited_ms: 0,
+        metrics: Default::default(),
+    };
     let steps: [fn(&mut Fixture); 3] = [|_| {}, |f| f.change_round(RoundChange::Cutoff), |f| f.accept_pass(0)];
     for step in steps {
         step(&mut fixture);
@@ -310,7 +317,14 @@ fn let_site_correct_its_base_and_weight_but_not_a_decline() {
     fixture.open_round(RoundOptions { base: Some(RoundId(1)), ..build_options(None) });
     let build_command = |site, weight, base: Option<u64>| {
         let offer = Offer { weight, ..build_offer(site) };
-        Command::Offer { round: RoundId(2), site: SiteId(site), offer, base: base.map(RoundId), waited_ms: 0 }
+        Command::Offer {
+            round: RoundId(2),
+            site: SiteId(site),
+            offer,
+            base: base.map(RoundId),
+            waited_ms: 0,
+            metrics: Default::default(),
+        }
     };
     assert_eq!(fixture.get_error_code(build_command(1, 5, None)), ErrorCode::StaleBase);
     assert_eq!(fixture.get_error_code(build_command(1, 6, Some(1))), ErrorCode::WeightLimit);
@@ -334,7 +348,14 @@ fn admit_only_offers_in_the_dtype_of_the_round() {
     fixture.open_round(options);
     let build_command = |update_dtype| {
         let offer = Offer { update_dtype, ..build_offer(1) };
-        Command::Offer { round: RoundId(1), site: SiteId(1), offer, base: None, waited_ms: 0 }
+        Command::Offer {
+            round: RoundId(1),
+            site: SiteId(1),
+            offer,
+            base: None,
+            waited_ms: 0,
+            metrics: Default::default(),
+        }
     };
     assert_eq!(fixture.get_error_code(build_command(UpdateDtype::F32)), ErrorCode::UpgradeRequired);
     assert_eq!(fixture.get_error_code(build_command(UpdateDtype::BF16)), ErrorCode::UpdateKindMismatch);

@@ -149,6 +149,7 @@ impl Timelines {
             | Command::IssueCertificate { .. }
             | Command::ChangeArchive { change: ArchiveChange::Record(_), .. }
             | Command::RecordCertificate(_)
+            | Command::RecordReader { .. }
             | Command::EvictRounds { .. } => {}
             Command::OpenRound { .. }
             | Command::OpenPublish { .. }

@@ -195,7 +195,7 @@ impl ClusterState {
     }
 
     /// Returns the round that a site's `fetch` selects.
-    fn find_latest_result(&self) -> Option<RoundId> {
+    pub(super) fn find_latest_result(&self) -> Option<RoundId> {
         self.find_latest_readable_round(&Identity::Site { site: SiteId::default(), generation: 0 })
     }
 

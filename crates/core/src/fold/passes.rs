@@ -99,7 +99,8 @@ impl Chain {
             );
         }
 
-        self.cut_segments(members, assignment, limits.min_masked_site_count);
+        let cohorts = members.values().filter_map(|member| member.offer.min_cohort).map(|count| count.get().into());
+        self.cut_segments(members, assignment, cohorts.fold(limits.min_masked_site_count, u64::max));
         self.group_indexes = self.passes.iter().map(|pass| (pass.name, pass.group_index)).collect();
         self.max_pass_size = self.passes.iter().map(|pass| pass.sites.len()).fold(self.max_pass_size, usize::max);
     }

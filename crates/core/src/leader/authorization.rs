@@ -5,9 +5,11 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
 use crate::ids::SiteId;
+use crate::protocol::access::AccessChange;
 use crate::protocol::control::Request;
 use crate::protocol::data::PUBLISHER_SITE;
 use crate::protocol::view::RoundState;
+use crate::role::OperatorRole;
 use crate::settings::NodeRole;
 
 pub(super) fn is_known(state: &ClusterState, identity: &Identity) -> bool {
@@ -35,6 +37,62 @@ fn is_outcome_request_of_accepted_site(state: &ClusterState, identity: &Identity
     state.get_round(id).is_ok_and(|round| round.shape.kind == RoundKind::Average && round.is_accepted_or_aborted(*site))
 }
 
+/// Returns the lowest role with which an operator may make `request`. A request that is not listed needs `Admin`.
+fn get_required_role(request: &Request) -> OperatorRole {
+    match request {
+        Request::GetModel { .. }
+        | Request::GetDirectory
+        | Request::RenewCertificate { .. }
+        | Request::ChangeAccess(AccessChange::ConfirmRenewal)
+        | Request::ReportCertificate(_)
+        | Request::CheckFeatureVersion(_)
+        | Request::GetRound { .. }
+        | Request::WaitRound { .. }
+        | Request::WaitNextRound { .. }
+        | Request::ListRounds
+        | Request::ListRoundsBefore { .. }
+        | Request::ExplainRound { .. }
+        | Request::GetReceipt { .. }
+        | Request::GetDownload { .. }
+        | Request::ReportDownload(_)
+        | Request::ReleaseDownload { .. }
+        | Request::ListRoundRecords { .. }
+        | Request::ListActions { .. }
+        | Request::ListReaders { .. }
+        | Request::AttachMetrics { .. }
+        | Request::GetRecordGaps
+        | Request::ListSites
+        | Request::ListNodes
+        | Request::GetAccess
+        | Request::GetStatus => OperatorRole::Reader,
+        Request::Offer { .. }
+        | Request::Decline { .. }
+        | Request::Withdraw { .. }
+        | Request::PollSite { .. }
+        | Request::OpenRound { .. }
+        | Request::OpenPublish { .. }
+        | Request::OpenRollback { .. }
+        | Request::OpenStateImport { .. }
+        | Request::ChangeModel { .. }
+        | Request::ChangeRound { .. }
+        | Request::SetSchedule(_)
+        | Request::ChangeArchive { .. }
+        | Request::WaitUnarchivedRound(_) => OperatorRole::Rounds,
+        _ => OperatorRole::Admin,
+    }
+}
+
+/// Fails if `identity` is an operator whose role does not permit `request`. It needs no state, so a coordinator calls it
+/// before the requests that it answers without a leader.
+pub fn check_operator_role(identity: &Identity, request: &Request) -> Result<()> {
+    match request {
+        // The leader checks the relayed request.
+        Request::Relay { .. } => Ok(()),
+        _ if identity.is_operator() => identity.check_role(get_required_role(request)),
+        _ => Ok(()),
+    }
+}
+
 pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, request: &Request) -> Result<()> {
     if (state.revocations.is_revoked(identity) || !is_known(state, identity))
         && !is_outcome_request_of_accepted_site(state, identity, request)
@@ -44,11 +102,13 @@ pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, reque
             format!("the certificate of {identity} is revoked or unknown"),
         ));
     }
+    check_operator_role(identity, request)?;
     let is_aggregator = |node: &String| matches!(identity, Identity::Aggregator(name) if name == node);
     let is_allowed = match request {
         Request::GetModel { .. }
         | Request::GetDirectory
         | Request::RenewCertificate { .. }
+        | Request::CheckFeatureVersion(_)
         | Request::Enroll { .. } => true,
         Request::Offer { .. }
         | Request::Decline { .. }

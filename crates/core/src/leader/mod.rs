@@ -15,6 +15,7 @@ mod clock;
 mod cold;
 mod copies;
 mod download_order;
+mod downloads;
 mod explain;
 mod live;
 mod norms;
@@ -43,6 +44,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use aggregators::Aggregators;
 pub use attempts::Attempt;
+pub use authorization::check_operator_role;
 use clock::Clock;
 use cold::ColdMonitor;
 pub use cold::list_requested_cold_rounds;
@@ -88,6 +90,7 @@ pub enum Topic {
 
 /// What the coordinator does next with a request.
 #[derive(Clone, Debug, PartialEq)]
+#[allow(clippy::large_enum_variant, reason = "a step lives only until the coordinator follows it")]
 pub enum Step {
     Respond(Response),
     /// Log the command, and pass the result of applying it to `Leader::complete_request`.

@@ -21,6 +21,7 @@ pub enum HistoryPage {
     Summaries { before: RoundId },
     Records { after: RoundId },
     Actions { after: Version },
+    Readers { after: RoundId },
 }
 
 impl HistoryPage {
@@ -30,6 +31,7 @@ impl HistoryPage {
             Self::Records { after } => {
                 list_round_records(state, after).map_or_else(Response::Error, Response::RoundRecords)
             }
+            Self::Readers { after } => Response::Readers(state.list_reader_records(after)),
             Self::Actions { after } => Response::Actions(state.list_actions(after, MAX_PAGE_LENGTH)),
         }
     }
@@ -70,6 +72,9 @@ fn build_round_record(state: &ClusterState, round: &Round) -> RoundRecord {
         abort_reason: round.abort_reason.clone(),
         layout_id: round.new_model.clone().unwrap_or_else(|| state.find_model(round.shape.round)).vector.layout_id,
         result_digest: round.compute_result_digest(),
+        metrics: round.select_metric_means(&Identity::AUTHORITY),
+        metric_site_counts: round.count_metric_sites(),
+        evaluation: state.get_evaluation(round.shape.round),
         sites: sites.into_iter().map(describe_site).collect(),
     }
 }

@@ -14,11 +14,13 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis};
+use crate::metrics::check_metrics;
 use crate::model::Model;
 use crate::protocol::access::AccessChange;
-use crate::protocol::control::{ReaderId, Request, Response, RoundSelector};
+use crate::protocol::control::{Request, Response};
 use crate::protocol::report::SiteReport;
-use crate::protocol::view::{ResultVersion, RoundState, SiteOutcome};
+use crate::protocol::view::{RoundState, SiteOutcome};
+use crate::role::OperatorRole;
 use crate::settings::NodeSpec;
 
 /// Returns whether the coordinator must confirm its leadership and apply its log before it handles `request`.
@@ -46,9 +48,10 @@ fn build_directory(state: &ClusterState, identity: &Identity) -> Response {
 }
 
 fn handle_offer(state: &ClusterState, now_ms: UnixMillis, identity: &Identity, request: &Request) -> Result<Step> {
-    let &Request::Offer { round: id, offer, layout_id, base, waited_ms } = request else {
+    let &Request::Offer { round: id, offer, layout_id, base, waited_ms, ref metrics } = request else {
         unreachable!("the caller matched")
     };
+    check_metrics(metrics)?;
     let expected_id = state.find_model(id).vector.layout_id;
     if layout_id != expected_id {
         let message = format!("the update has layout {layout_id:?}, but the model has layout {expected_id:?}");
@@ -69,7 +72,7 @@ fn handle_offer(state: &ClusterState, now_ms: UnixMillis, identity: &Identity, r
     if state.is_offer_age_uncertain(round, now_ms, waited_ms) {
         return Err(build_resumption_error());
     }
-    Ok(Step::Propose(Command::Offer { round: id, site, offer, base, waited_ms }))
+    Ok(Step::Propose(Command::Offer { round: id, site, offer, base, waited_ms, metrics: metrics.clone() }))
 }
 
 /// A delayed request can only drop the site, which a resumed submit then reports.
@@ -120,7 +123,7 @@ fn is_awaited_round(round: &Round, after: RoundId, identity: &Identity) -> bool 
     round.shape.round > after && round.state == RoundState::Open && !round.is_unannounced() && is_invited
 }
 
-fn wait_or_respond(may_wait: bool, topic: Topic, response: impl FnOnce() -> Response) -> Step {
+pub(super) fn wait_or_respond(may_wait: bool, topic: Topic, response: impl FnOnce() -> Response) -> Step {
     if may_wait { Step::Wait(topic) } else { Step::Respond(response()) }
 }
 
@@ -165,24 +168,33 @@ impl Leader {
         result: Result<Outcome>,
     ) -> Step {
         // Only operators open and change rounds.
-        let show_round =
-            |id| Ok(Step::Respond(Response::Round(build_round_view(&*state.load_round(id)?, &Identity::AUTHORITY))));
+        let show_round = |id| {
+            Ok(Step::Respond(Response::Round(build_round_view(state, &*state.load_round(id)?, &Identity::AUTHORITY))))
+        };
         let step = result.and_then(|outcome| match (outcome, request) {
-            (Outcome::Opened(round), _) | (_, &Request::ChangeRound { round, .. }) => show_round(round),
+            (Outcome::Opened(round), _)
+            | (_, &(Request::ChangeRound { round, .. } | Request::AttachMetrics { round, .. })) => show_round(round),
             (Outcome::Registered(incarnation), _) => Ok(Step::Respond(Response::Registered(incarnation))),
             (_, Request::Enroll { site, request_pem, .. }) => {
                 handle_issuance(state, &state.get_site_identity(*site), request_pem)
             }
             (_, Request::IssueCertificate { identity, request_pem }) => handle_issuance(state, identity, request_pem),
-            (Outcome::Generation(generation), Request::AddOperator { name, request_pem }) => {
-                handle_issuance(state, &Identity::build_operator(name, generation), request_pem)
+            (Outcome::Generation(generation), Request::AddOperator { name, request_pem, role }) => {
+                handle_issuance(state, &Identity::build_operator_with_role(name, generation, *role), request_pem)
             }
             (Outcome::Generation(generation), Request::RenewCertificate { request_pem })
-                if let Some(Identity::Operator { name, .. }) = caller =>
+                if let Some(Identity::Operator { name, role, .. }) = caller =>
             {
-                handle_issuance(state, &Identity::build_operator(name, generation), request_pem)
+                handle_issuance(state, &Identity::build_operator_with_role(name, generation, *role), request_pem)
             }
             (_, Request::ReportCertificate(_)) => Ok(Step::Respond(Response::TrustedCas(state.get_trusted_cas()))),
+            (_, &Request::GetDownload { selector, reader, version }) if let Some(identity) = caller => {
+                match self.handle_download(state, identity, selector, reader, version, false)? {
+                    // A later round has committed meanwhile, so the caller asks again.
+                    Step::Propose(_) => Ok(Step::Respond(Response::Pending)),
+                    step => Ok(step),
+                }
+            }
             (Outcome::Done | Outcome::Generation(_), _) => Ok(Step::Respond(Response::Done)),
         });
         step.unwrap_or_else(|error| Step::Respond(Response::Error(error)))
@@ -212,8 +224,8 @@ impl Leader {
             Request::RenewCertificate { .. } if identity.is_operator() => {
                 propose_change(identity, AccessChange::RenewOperator)
             }
-            Request::AddOperator { name, .. } => {
-                propose_change(identity, AccessChange::AddOperator { name: name.clone() })
+            Request::AddOperator { name, role, .. } => {
+                propose_change(identity, AccessChange::AddOperator { name: name.clone(), role: *role })
             }
             // A retirement closes the connection before its reply, so the request is always repeated.
             &Request::ChangeAccess(AccessChange::RetireCa { retired_count, .. })
@@ -245,20 +257,20 @@ impl Leader {
                 self.handle_site_poll(state, identity, *round, *known_serial, report, may_wait)?
             }
             Request::GetRound { round } => {
-                respond(Response::Round(build_round_view(&*state.load_round(*round)?, identity)))
+                respond(Response::Round(build_round_view(state, &*state.load_round(*round)?, identity)))
             }
             Request::WaitRound { round, is_observer } => {
                 let round = &*state.load_round(*round)?;
-                if round.is_live() && identity.is_operator() && !is_observer {
+                if round.is_live() && identity.check_role(OperatorRole::Rounds).is_ok() && !is_observer {
                     self.publisher_seen_at = self.clock.get_now();
                 }
                 wait_or_respond(may_wait && round.is_live(), Topic::Rounds, || {
-                    Response::Round(build_round_view(round, identity))
+                    Response::Round(build_round_view(state, round, identity))
                 })
             }
             Request::WaitNextRound { after } => {
                 match state.get_live_round().filter(|round| is_awaited_round(round, *after, identity)) {
-                    Some(round) => respond(Response::Round(build_round_view(round, identity))),
+                    Some(round) => respond(Response::Round(build_round_view(state, round, identity))),
                     None => wait_or_respond(may_wait, Topic::Rounds, || Response::Pending),
                 }
             }
@@ -305,7 +317,9 @@ impl Leader {
                 propose(Command::ChangeArchive { destination: destination.clone(), change })
             }
             Request::WaitUnarchivedRound(destination) => match state.collect_unarchived_rounds(destination)?.min() {
-                Some(id) => respond(Response::Round(build_round_view(&*state.load_round(RoundId(id))?, identity))),
+                Some(id) => {
+                    respond(Response::Round(build_round_view(state, &*state.load_round(RoundId(id))?, identity)))
+                }
                 None => wait_or_respond(may_wait, Topic::Rounds, || Response::Pending),
             },
             &Request::FailStep { result, lane } => {
@@ -325,9 +339,14 @@ impl Leader {
             }
             &Request::ListRoundRecords { after } => Step::ReadHistory(HistoryPage::Records { after }),
             &Request::ListActions { after } => Step::ReadHistory(HistoryPage::Actions { after }),
+            &Request::ListReaders { after } => Step::ReadHistory(HistoryPage::Readers { after }),
             Request::GetRecordGaps => respond(Response::RecordGaps(state.find_record_gaps())),
             &Request::GetReceipt { round, site } => Step::SignReceipt(build_inclusion(state, identity, round, site)?),
             &Request::ChangeRound { round, change } => propose(Command::ChangeRound { round, change }),
+            Request::AttachMetrics { round, metrics } => {
+                check_metrics(metrics)?;
+                propose(Command::AttachMetrics { round: *round, metrics: metrics.clone().into_iter().collect() })
+            }
             Request::ExplainRound { round } => {
                 respond(Response::Explanation(self.explain_round(&*state.load_round(*round)?)))
             }
@@ -425,37 +444,6 @@ impl Leader {
         }
         let view = self.build_site_view(round, site);
         Ok(wait_or_respond(may_wait && view.serial == known_serial, Topic::Site(site), || Response::Site(view)))
-    }
-
-    fn handle_download(
-        &mut self,
-        state: &ClusterState,
-        identity: &Identity,
-        selector: RoundSelector,
-        reader: ReaderId,
-        version: Option<ResultVersion>,
-        may_wait: bool,
-    ) -> Result<Step> {
-        let latest = state.find_latest_readable_round(identity);
-        let latest = match (selector, state.check_latest_round(latest)) {
-            (RoundSelector::Latest, Err(error)) => return Err(error),
-            (_, result) => latest.filter(|_| result.is_ok()),
-        };
-        let id = match (selector, latest) {
-            (RoundSelector::Exactly(id), _) | (RoundSelector::Latest, Some(id)) => id,
-            (RoundSelector::Latest, None) => return Err(Error::new(ErrorCode::NotFound, "no committed round exists")),
-            (RoundSelector::After(after), Some(id)) if id > after => id,
-            (RoundSelector::After(_), _) => return Ok(wait_or_respond(may_wait, Topic::Rounds, || Response::Pending)),
-        };
-        let model = state.find_model(id);
-        let frozen_id = if model.frozen.is_some() { model.origin } else { id };
-        let frozen_round = self.prepare_download(state, frozen_id, may_wait)?;
-        let Some((round, frozen_round)) = self.prepare_download(state, id, may_wait)?.zip(frozen_round) else {
-            return Ok(wait_or_respond(may_wait, Topic::Reports, || Response::Pending));
-        };
-        let download = self.build_download(state, &round, &frozen_round, &model, identity, version)?;
-        self.reader_pins.pin_round(id, identity, reader, self.clock.get_now())?;
-        Ok(Step::Respond(Response::Download(download.into())))
     }
 
     /// Waits for reports that reflect the last commit or deletion, and refuses a round that the disks cannot hold.

@@ -39,6 +39,10 @@ impl ReaderPins {
         Ok(())
     }
 
+    pub fn is_pinned(&self, round: RoundId, identity: &Identity, reader: ReaderId, now: u64) -> bool {
+        self.expirations.get(identity).and_then(|pins| pins.get(&(round, reader))).is_some_and(|&end| now < end)
+    }
+
     pub fn release_round(&mut self, round: RoundId, identity: &Identity, reader: ReaderId) {
         if let Some(pins) = self.expirations.get_mut(identity) {
             pins.remove(&(round, reader));

@@ -18,7 +18,9 @@ use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::RoundId;
 use crate::protocol::report::PassProgress;
-use crate::protocol::view::{ClusterStatus, Health, LiveRound, NodeState, NodeStatus, RoundState, SliceStatus};
+use crate::protocol::view::{
+    ClusterStatus, Health, LISTED_ROUND_COUNT, LiveRound, NodeState, NodeStatus, RoundState, SliceStatus,
+};
 use crate::settings::MAX_COPY_COUNT;
 use crate::sum_name::SumKey;
 
@@ -33,6 +35,8 @@ pub fn build_leaderless_status(state: &ClusterState) -> ClusterStatus {
         live_round: state.get_live_round().map(describe_logged_round),
         latest_committed_round,
         outliers: find_recent_outliers(state),
+        latest_metrics: state.find_latest_metrics(),
+        evaluations: state.list_recent_evaluations(LISTED_ROUND_COUNT),
         latest_commit: latest_committed_round.and_then(|id| state.load_summary(id)),
         consecutive_abort_count: ended_rounds.take_while(|round| round.state == RoundState::Aborted).count() as u32,
         next_round_at_ms: (state.schedule.as_ref().zip(state.scheduled_at_ms))

@@ -31,7 +31,7 @@ fn get_visible_sites(round: &Round, reader: &Identity) -> Option<RangeInclusive<
     }
 }
 
-pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
+pub(super) fn build_round_view(state: &ClusterState, round: &Round, reader: &Identity) -> RoundView {
     let mut view = RoundView {
         round: round.shape.round,
         state: round.state,
@@ -59,6 +59,13 @@ pub(super) fn build_round_view(round: &Round, reader: &Identity) -> RoundView {
         refused: Vec::new(),
         offers: Vec::new(),
         outliers: if reader.is_operator() { find_outliers(round) } else { Vec::new() },
+        metrics: round.select_metric_means(reader),
+        metric_site_counts: if reader.is_operator() { round.count_metric_sites() } else { BTreeMap::new() },
+        evaluation: if round.is_readable_by(reader) {
+            state.get_evaluation(round.shape.round)
+        } else {
+            BTreeMap::new()
+        },
         abort_reason: round.abort_reason.clone(),
         is_pinned: round.is_pinned,
         is_deleted: round.is_deleted,
@@ -214,6 +221,7 @@ impl Leader {
             .filter(|(kept, _)| kept.shape.round < id && kept.is_readable_by(reader))
             .filter(|(kept, _)| state.find_model_name(kept.shape.round) == state.find_model_name(id));
         let previous = earlier.next_back().map(|(_, kept)| select_result(kept, version).name);
+        let previous = previous.filter(|name| state.check_read_access(name.round, reader).is_ok());
         let ticket = self.issue_ticket(state, reader);
         let derive_secrets = |root: Secret| ResultSecrets {
             result: root.derive_result_secret(manifest.name),

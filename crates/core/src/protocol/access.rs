@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::identity::Identity;
 use crate::ids::UnixMillis;
+use crate::role::OperatorRole;
 
 /// A certificate that expires within this time causes a warning.
 pub const EXPIRY_WARNING_MS: u64 = 90 * 86_400_000;
@@ -16,6 +17,8 @@ pub enum AccessChange {
     /// Admits `name`, also after its revocation, and allocates a generation for a new certificate.
     AddOperator {
         name: String,
+        #[serde(default, skip_serializing_if = "OperatorRole::is_admin")]
+        role: OperatorRole,
     },
     /// Allocates a generation for the caller's next certificate.
     RenewOperator,
@@ -71,6 +74,8 @@ impl CertificateRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OperatorInfo {
     pub name: String,
+    #[serde(default)]
+    pub role: OperatorRole,
     pub is_revoked: bool,
     /// `None` until the operator has reported its certificate.
     pub expires_at_ms: Option<UnixMillis>,

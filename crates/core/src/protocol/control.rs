@@ -14,7 +14,7 @@ use super::download::DownloadReport;
 use super::metadata::{
     BackupCursor, BackupRecord, MetadataChunk, MetadataHead, MetadataPart, Position, PositionReport, RecoveryOptions,
 };
-use super::records::{ActionRecord, RoundRecord, SignedReceipt};
+use super::records::{ActionRecord, ReaderRecord, RoundRecord, SignedReceipt};
 use super::report::{AggregatorReport, SiteReport};
 use super::view::{
     ClusterStatus, Download, Explanation, NodeStatus, ResultVersion, RoundSummary, RoundView, SiteInfo, SiteView,
@@ -29,7 +29,9 @@ use crate::geometry::VectorSpec;
 use crate::identity::Identity;
 use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, TimelineId};
 use crate::layout::Layout;
+use crate::metrics::MetricValues;
 use crate::model::{FrozenTensors, Model};
+use crate::role::OperatorRole;
 use crate::settings::{ClusterSettings, NodeSpec, SettingValue};
 use crate::statistics::Statistic;
 use crate::step::Optimizer;
@@ -57,7 +59,15 @@ pub enum Request {
 
     // Sites and operators. An operator offers and polls only in a publish round, as `PUBLISHER_SITE`.
     /// Replies `Done`. After an outage, the `waited_ms` for which the site waited for a leader do not make it late.
-    Offer { round: RoundId, offer: Offer, layout_id: Digest, base: Option<RoundId>, waited_ms: u64 },
+    Offer {
+        round: RoundId,
+        offer: Offer,
+        layout_id: Digest,
+        base: Option<RoundId>,
+        waited_ms: u64,
+        #[serde(default, skip_serializing_if = "MetricValues::is_empty")]
+        metrics: MetricValues,
+    },
     /// Replies `Done`.
     Decline { round: RoundId },
     /// Drops the caller, which can no longer read its update, unless that is accepted. Replies `Done`.
@@ -98,7 +108,7 @@ pub enum Request {
     /// Replies `Certificate`.
     Enroll { site: SiteId, secret: String, request_pem: String },
 
-    // Operators.
+    // Operators. `leader::authorization` has the role that each request needs.
     /// One attempt of an operator's change. Every attempt with the ID of `tag` gets the result of the first logged one.
     Tagged { tag: RequestTag, request: Box<Request> },
     /// Precedes a request with a field that an earlier release would skip. Replies `Done` if the cluster has this version.
@@ -113,6 +123,8 @@ pub enum Request {
     ListRoundRecords { after: RoundId },
     /// Replies `Actions`, which is empty once there is no later one.
     ListActions { after: crate::ids::Version },
+    /// Replies `Readers`, which is empty once no later round has committed.
+    ListReaders { after: RoundId },
     /// Replies `RecordGaps`.
     GetRecordGaps,
     /// Opens a round that commits the result and the optimizer state of `base` again. Replies `Round`.
@@ -125,6 +137,8 @@ pub enum Request {
     ChangeArchive { destination: ArchiveDestination, change: ArchiveChange },
     /// Replies `Round` for the oldest kept round that the archive lacks, or `Pending`.
     WaitUnarchivedRound(ArchiveDestination),
+    /// Adds to the evaluation of a committed round. Replies `Round`.
+    AttachMetrics { round: RoundId, metrics: MetricValues },
     /// Replies `Explanation`.
     ExplainRound { round: RoundId },
     /// Replies `Done`.
@@ -151,8 +165,13 @@ pub enum Request {
     ListSites,
     /// Signs for a known site or node. A site gets its current generation. Replies `Certificate`.
     IssueCertificate { identity: Identity, request_pem: String },
-    /// Replies `Certificate`.
-    AddOperator { name: String, request_pem: String },
+    /// A `role` other than `Admin` follows `CheckFeatureVersion`. Replies `Certificate`.
+    AddOperator {
+        name: String,
+        request_pem: String,
+        #[serde(default)]
+        role: OperatorRole,
+    },
     /// Replies `Done`.
     ChangeAccess(AccessChange),
     /// Replies `Access`.
@@ -202,6 +221,7 @@ impl Request {
                 | Self::ChangeRound { .. }
                 | Self::OpenStateImport { .. }
                 | Self::ChangeArchive { .. }
+                | Self::AttachMetrics { .. }
                 | Self::SetSchedule(_)
                 | Self::ChangeSettings(_)
                 | Self::SetSettings { .. }
@@ -282,6 +302,7 @@ pub enum Response {
     Rounds(Vec<RoundSummary>),
     RoundRecords(Vec<RoundRecord>),
     Actions(Vec<ActionRecord>),
+    Readers(Vec<ReaderRecord>),
     RecordGaps(super::records::RecordGaps),
     Receipt(SignedReceipt),
     Download(Box<Download>),

@@ -1,5 +1,6 @@
 //! The permanent records, as `audit` exports them, and receipts. The field names are the keys of the JSON output.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,7 @@ use crate::digest::Digest;
 use crate::error::{Error, ErrorCode};
 use crate::geometry::{RoundKind, VectorSpec};
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
+use crate::metrics::MetricValues;
 use crate::model::Model;
 use crate::step::Optimizer;
 use crate::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
@@ -67,8 +69,27 @@ pub struct RoundRecord {
     pub abort_reason: Option<String>,
     pub layout_id: Digest,
     pub result_digest: Option<Digest>,
+    /// The weighted means of the accepted sites' metrics, once the round has committed.
+    #[serde(default)]
+    pub metrics: MetricValues,
+    /// How many sites each mean has.
+    #[serde(default)]
+    pub metric_site_counts: BTreeMap<String, u32>,
+    /// What operators have attached.
+    #[serde(default)]
+    pub evaluation: MetricValues,
     /// The invited sites, and the others that were refused.
     pub sites: Vec<SiteRecord>,
+}
+
+/// Who has received the keys of a committed round's result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReaderRecord {
+    pub round: RoundId,
+    pub sites: Vec<SiteId>,
+    pub operators: Vec<String>,
+    /// False if the round precedes the record or a recovery, or has been evicted from the record.
+    pub is_complete: bool,
 }
 
 /// A site without a weight and without a reason never offered.

@@ -1,5 +1,6 @@
 //! What coordinators show to sites and operators. The field names are the keys of the commands' JSON output.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -16,11 +17,15 @@ use crate::error::{Error, ErrorCode};
 use crate::geometry::RoundKind;
 use crate::ids::{NodeName, RoundId, SiteId, SliceIndex, UnixMillis};
 use crate::layout::ResultRounding;
+use crate::metrics::MetricValues;
 use crate::settings::{ClusterSettings, NodeRole};
 use crate::statistics::Outlier;
 use crate::step::{Optimizer, Step};
 use crate::sum_name::{SumKey, SumKind, SumName};
 use crate::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
+
+/// How many recent rounds the status page shows.
+pub const LISTED_ROUND_COUNT: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -107,6 +112,15 @@ pub struct RoundView {
     pub offers: Vec<OfferView>,
     /// Empty unless the reader is an operator.
     pub outliers: Vec<Outlier>,
+    /// The weighted means of the accepted sites' metrics, once the round has committed.
+    #[serde(default)]
+    pub metrics: MetricValues,
+    /// How many sites each mean has. Empty unless the reader is an operator.
+    #[serde(default)]
+    pub metric_site_counts: BTreeMap<String, u32>,
+    /// What operators have attached.
+    #[serde(default)]
+    pub evaluation: MetricValues,
     pub abort_reason: Option<String>,
     pub is_pinned: bool,
     pub is_deleted: bool,
@@ -132,6 +146,12 @@ pub struct OfferView {
     pub base: Option<RoundId>,
     pub norm: Option<Constant>,
     pub max_magnitude: Option<Constant>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundMetrics {
+    pub round: RoundId,
+    pub metrics: MetricValues,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -311,6 +331,12 @@ pub struct ClusterStatus {
     pub latest_commit: Option<RoundSummary>,
     /// The outliers of the latest commit or, if it has none, of the live round.
     pub outliers: Option<RoundOutliers>,
+    /// The means of the latest commit that has sites.
+    #[serde(default)]
+    pub latest_metrics: Option<RoundMetrics>,
+    /// Those of the last `LISTED_ROUND_COUNT` evaluated rounds, newest first.
+    #[serde(default)]
+    pub evaluations: Vec<RoundMetrics>,
     /// The rounds that were aborted since the last commit.
     pub consecutive_abort_count: u32,
     /// When the schedule opens its next round, unless one is live then.

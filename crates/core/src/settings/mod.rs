@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::table::SettingName;
-pub use self::table::{ClusterSettings, MAX_COPY_COUNT, MIN_COPY_COUNT, SettingValue};
+pub use self::table::{ClusterSettings, MAX_COPY_COUNT, MIN_COPY_COUNT, ReadAccess, SettingValue};
 use crate::geometry::VectorSpec;
 use crate::identity::Identity;
 use crate::ids::{NodeName, SiteId};

@@ -93,6 +93,16 @@ define_settings! {
     MaxNormRatio(V7) => max_norm_ratio: Option<Constant> = Some(Constant(100.0)),
     /// In how many failure domains a kept round is stored, if the cluster has that many and their disks have space.
     Copies(V7) => copies: usize = MAX_COPY_COUNT,
+    /// Which results a site may download.
+    ReadAccess(V7) => read_access: ReadAccess = ReadAccess::All,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadAccess {
+    All,
+    /// Those that include its update, and those that it is invited to train from.
+    Contributors,
 }
 
 impl SettingValue {

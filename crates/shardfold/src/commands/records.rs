@@ -8,7 +8,9 @@ use shardfold_client::{Update, verify_receipt};
 use shardfold_config::{Profile, build_file_error, read_limited_text, read_text, write_private_file};
 use shardfold_core::error::Result;
 use shardfold_core::ids::{RoundId, SiteId, Version};
-use shardfold_core::protocol::records::{ActionRecord, Inclusion, RecordGaps, RoundRecord, SignedReceipt};
+use shardfold_core::protocol::records::{
+    ActionRecord, Inclusion, ReaderRecord, RecordGaps, RoundRecord, SignedReceipt,
+};
 
 use super::round_text::format_round_kind;
 use crate::context::Context;
@@ -30,6 +32,12 @@ pub enum AuditCommand {
         /// Start after the action with this version
         #[arg(long, value_name = "VERSION", default_value = "0")]
         after: Version,
+    },
+    /// Print which sites and operators have received the keys of each committed round (operator)
+    Readers {
+        /// Start after this round
+        #[arg(long, value_name = "N", default_value = "0")]
+        after: RoundId,
     },
 }
 
@@ -79,6 +87,12 @@ fn format_action(ActionRecord { version, time_ms, caller, action, parameters, er
     sanitize_text(&format!("{} version {version}: {action} by {caller}: {parameters}{refusal}", format_time(*time_ms)))
 }
 
+fn format_readers(ReaderRecord { round, sites, operators, is_complete }: &ReaderRecord) -> String {
+    let operators = if operators.is_empty() { "none".into() } else { operators.join(", ") };
+    let note = if *is_complete { "" } else { "; others may be missing" };
+    sanitize_text(&format!("round {round}; sites: {}; operators: {operators}{note}", format_sites(sites)))
+}
+
 pub async fn run_audit_command(command: AuditCommand, context: &Context) -> CommandResult {
     let (client, output, mut record_count) = (context.create_client()?, context.output, 0);
     // Unlike other output, an export that cannot be written must fail.
@@ -110,6 +124,12 @@ pub async fn run_audit_command(command: AuditCommand, context: &Context) -> Comm
             page.iter().try_for_each(|record| print_record(serde_json::to_string(record), format_action(record)))?;
             let Some(last) = page.last() else { break after.0 };
             after = last.version;
+        },
+        AuditCommand::Readers { mut after } => loop {
+            let page = client.list_readers(after).await?;
+            page.iter().try_for_each(|record| print_record(serde_json::to_string(record), format_readers(record)))?;
+            let Some(last) = page.last() else { break after.0 };
+            after = last.round;
         },
     };
     let text = format!("Records: {record_count}. Later ones follow --after {last}.");

@@ -7,6 +7,7 @@ use serde_json::json;
 use shardfold_config::{parse_duration, parse_site_list};
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::ids::{RoundId, SiteId};
+use shardfold_core::metrics::{MetricValue, MetricValues};
 use shardfold_core::protocol::control::{Quorum, RoundChange, RoundOptions, Schedule};
 use shardfold_core::protocol::view::{RoundState, RoundView};
 
@@ -18,7 +19,6 @@ use crate::output::CommandResult;
 const DEFAULT_CUTOFF: Duration = Duration::from_secs(5 * 60);
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(20 * 60);
 const DEFAULT_GRACE: Duration = Duration::from_secs(30);
-/// A restore skips one round number for each interval, so this is no shorter.
 const BACK_TO_BACK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The alias keeps clap from reading a `Vec` as a repeated option.
@@ -52,6 +52,15 @@ pub enum RoundCommand {
     Unpin(RoundNumber),
     /// Delete a committed round's result (operator)
     Delete(RoundNumber),
+    /// Attach an evaluator's metrics to a committed round (operator)
+    Attach {
+        /// The round number
+        #[arg(value_name = "N")]
+        round: RoundId,
+        /// A number such as accuracy=0.83; it replaces an attached value of that name
+        #[arg(long = "metric", value_name = "NAME=VALUE", value_parser = parse_metric, required = true)]
+        metrics: Vec<MetricArgument>,
+    },
     /// List the rounds
     List,
     /// Wait for an open round that invites this site
@@ -100,6 +109,24 @@ pub struct RoundArguments {
     pass_size: Option<u32>,
     #[command(flatten)]
     optimizer: OptimizerArguments,
+}
+
+pub type MetricArgument = (String, f64);
+
+/// The value follows the last `=`, so a name may contain one.
+pub fn parse_metric(text: &str) -> Result<MetricArgument, &'static str> {
+    let pair = text.rsplit_once('=').and_then(|(name, value)| Some((name.trim().into(), value.trim().parse().ok()?)));
+    pair.ok_or("expected NAME=NUMBER, such as loss=2.31")
+}
+
+pub fn collect_metrics(arguments: Vec<MetricArgument>) -> Result<MetricValues, Error> {
+    let mut metrics = MetricValues::new();
+    for (name, value) in arguments {
+        if metrics.insert(name.clone(), MetricValue(value)).is_some() {
+            return Err(Error::new(ErrorCode::InvalidArgument, format!("--metric names {name:?} twice")));
+        }
+    }
+    Ok(metrics)
 }
 
 /// Applies the defaults, and returns the cutoff and the deadline in milliseconds. `every` is a schedule's interval.
@@ -179,6 +206,7 @@ pub async fn run_round_command(command: RoundCommand, context: &Context) -> Comm
         RoundCommand::Pin(number) => client.change_round(number.round, RoundChange::Pin).await?,
         RoundCommand::Unpin(number) => client.change_round(number.round, RoundChange::Unpin).await?,
         RoundCommand::Delete(number) => client.change_round(number.round, RoundChange::Delete).await?,
+        RoundCommand::Attach { round, metrics } => client.attach_metrics(round, collect_metrics(metrics)?).await?,
         RoundCommand::Show(number) => client.get_round(number.round).await?,
         RoundCommand::Next { after } => client.wait_next_round(after).await?,
         RoundCommand::Wait(number) => {

@@ -3,6 +3,7 @@
 use shardfold_config::format_size;
 use shardfold_core::constant::Constant;
 use shardfold_core::geometry::RoundKind;
+use shardfold_core::metrics::MetricValue;
 use shardfold_core::protocol::control::Schedule;
 use shardfold_core::protocol::view::{Explanation, RoundSummary, RoundView, Straggler};
 use shardfold_core::update_kind::UpdateKind;
@@ -48,6 +49,11 @@ pub fn format_round(view: &RoundView) -> String {
         lines.extend(format_value_range("norm", view.offers.iter().filter_map(|offer| offer.norm)));
         lines.extend(format_value_range("magnitude", view.offers.iter().filter_map(|offer| offer.max_magnitude)));
     }
+    lines.extend(view.metrics.iter().map(|(name, &mean)| {
+        let site_count = view.metric_site_counts.get(name).map(|count| format!(" (sites: {count})"));
+        format!("  metric    {}{}", format_metric(name, mean), site_count.unwrap_or_default())
+    }));
+    lines.extend(view.evaluation.iter().map(|(name, &value)| format!("  attached  {}", format_metric(name, value))));
     lines.extend(view.outliers.iter().map(|outlier| format!("  outlier   {outlier}")));
     lines.extend(view.refused.iter().map(|refusal| {
         let (reason, message) = (format_variant(&refusal.reason), sanitize_text(&refusal.message));
@@ -55,6 +61,12 @@ pub fn format_round(view: &RoundView) -> String {
     }));
     lines.extend(view.abort_reason.as_deref().map(|reason| format!("  aborted   {}", sanitize_text(reason))));
     lines.join("\n")
+}
+
+/// Shows the value with 7 significant digits, which hides the rounding errors of a mean.
+fn format_metric(name: &str, MetricValue(value): MetricValue) -> String {
+    let rounded: f64 = format!("{value:.6e}").parse().unwrap_or(value);
+    format!("{}={rounded:?}", sanitize_text(name))
 }
 
 fn format_quorum(site_count: u32, grace_ms: u64) -> String {

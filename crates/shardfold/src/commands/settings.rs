@@ -6,9 +6,10 @@ use std::time::Duration;
 use clap::Subcommand;
 use shardfold_config::parse_duration;
 use shardfold_core::constant::Constant;
-use shardfold_core::settings::{ClusterSettings, SettingValue};
+use shardfold_core::settings::{ClusterSettings, ReadAccess, SettingValue};
 use shardfold_core::statistics::Statistic;
 
+use super::optimizer::build_variant_parser;
 use crate::context::Context;
 use crate::deploy::options::parse_copy_count;
 use crate::output::{CommandResult, format_millis};
@@ -41,6 +42,9 @@ pub enum SettingsCommand {
         /// Check every added value against its offer: refuse clients before 0.5.0, and resend only whole blocks
         #[arg(long, value_name = "true|false", hide_possible_values = true)]
         require_content_proof: Option<bool>,
+        /// With `contributors`, a site reads only the rounds that include it or that it is invited to train from
+        #[arg(long, value_parser = build_variant_parser::<ReadAccess>(&["all", "contributors"]))]
+        read_access: Option<ReadAccess>,
     },
 }
 
@@ -81,11 +85,16 @@ pub async fn run_settings_command(command: SettingsCommand, context: &Context) -
         max_magnitude,
         max_norm_ratio,
         require_content_proof,
+        read_access,
     } = command
     {
         // The newest settings come first, so that a cluster that is not upgraded yet refuses the whole command.
         let max_norm_ratio = max_norm_ratio.map(|Limit(ratio)| SettingValue::MaxNormRatio(ratio.map(Constant)));
-        let values = Vec::from_iter([max_norm_ratio, copies.map(SettingValue::Copies)].into_iter().flatten());
+        let values = Vec::from_iter(
+            [max_norm_ratio, copies.map(SettingValue::Copies), read_access.map(SettingValue::ReadAccess)]
+                .into_iter()
+                .flatten(),
+        );
         if !values.is_empty() {
             client.change_settings(values).await?;
         }
@@ -113,9 +122,10 @@ pub fn format_settings(settings: &ClusterSettings) -> String {
             .into_iter()
             .filter_map(|(name, limit)| Some(format!(", max {name} {:?}", limit?.0)))
             .collect();
+    let access = if settings.read_access == ReadAccess::Contributors { ", read access: contributors" } else { "" };
     let proof = if settings.is_content_proof_required { ", content proof required" } else { "" };
     format!(
-        "Settings: site timeout {}, kept rounds: {kept}, copies: {}{limits}{proof}",
+        "Settings: site timeout {}, kept rounds: {kept}, copies: {}{limits}{proof}{access}",
         format_millis(settings.site_timeout_ms),
         settings.copies
     )

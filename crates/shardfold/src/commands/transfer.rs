@@ -1,6 +1,7 @@
 //! The commands that move or read tensors: `submit`, `model publish`, `fetch` and `verify`.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -16,7 +17,7 @@ use shardfold_core::protocol::view::ResultVersion;
 use shardfold_core::update_kind::UpdateKind;
 
 use super::optimizer::build_variant_parser;
-use super::round::get_abort_error;
+use super::round::{MetricArgument, collect_metrics, get_abort_error, parse_metric};
 use super::round_text::format_round;
 use crate::context::Context;
 use crate::output::{CommandResult, format_millis, format_sites, sanitize_text};
@@ -51,6 +52,12 @@ pub struct SubmitArguments {
     /// Submit weights that equal the base, or a delta of zeros, instead of refusing them as untrained
     #[arg(long)]
     allow_unchanged: bool,
+    /// Refuse a round whose --min-sites is lower, and let no mask be computed from fewer sites
+    #[arg(long, value_name = "COUNT")]
+    min_cohort: Option<NonZeroU32>,
+    /// A number to report with the update, such as loss=2.31; the round shows the sites' weighted mean
+    #[arg(long = "metric", value_name = "NAME=VALUE", value_parser = parse_metric)]
+    metrics: Vec<MetricArgument>,
     /// When to return; after `accepted`, the round can still abort
     #[arg(long, value_enum, default_value = "committed")]
     until: Milestone,
@@ -189,6 +196,8 @@ pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> Com
         base,
         updates,
         allow_unchanged,
+        min_cohort,
+        metrics,
         until,
         reference,
         is_uncompressed,
@@ -204,6 +213,8 @@ pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> Com
         base,
         updates,
         is_unchanged_allowed: allow_unchanged,
+        metrics: collect_metrics(metrics)?,
+        min_cohort,
         max_rate,
         until,
         is_uncompressed,

@@ -7,6 +7,7 @@ use serde_json::json;
 use shardfold_config::Profile;
 use shardfold_core::error::Result;
 use shardfold_core::protocol::access::AccessChange;
+use shardfold_core::role::OperatorRole;
 
 use super::directory::{list_coordinator_addresses, load_authority};
 use super::issued::IssuedCredentials;
@@ -20,6 +21,9 @@ pub enum OperatorCommand {
     Add {
         /// The name in the audit record
         name: String,
+        /// admin may do everything, rounds may run and publish rounds, and reader may read results and records
+        #[arg(long, value_name = "admin|rounds|reader", default_value = "admin")]
+        role: OperatorRole,
         /// The profile to write [default: operator-NAME.toml]
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
@@ -35,7 +39,7 @@ pub enum OperatorCommand {
 
 pub async fn run_operator_command(command: OperatorCommand, context: &Context) -> Result<()> {
     match command {
-        OperatorCommand::Add { name, output, authority } => {
+        OperatorCommand::Add { name, role, output, authority } => {
             let path = output.unwrap_or_else(|| format!("operator-{name}.toml").into());
             refuse_existing_output(&path)?;
             let client = if let Some(authority_path) = authority {
@@ -47,11 +51,13 @@ pub async fn run_operator_command(command: OperatorCommand, context: &Context) -
             };
             let coordinators =
                 list_coordinator_addresses(&client.get_directory().await?.0, |node| &node.public_address);
-            let profile = Profile::new(coordinators, client.add_operator(name.clone()).await?);
+            let profile = Profile::new(coordinators, client.add_operator(name.clone(), role).await?);
             profile.save(&path)?;
             context.create_client_for(&profile)?.report_certificate().await?;
-            let text = format!("Added operator {name}. Its profile is {}.", path.display());
-            context.output.print_result(&json!({"operator": name, "profile": path.to_string_lossy()}), text);
+            let text = format!("Added operator {name} with the role {role}. Its profile is {}.", path.display());
+            context
+                .output
+                .print_result(&json!({"operator": name, "role": role, "profile": path.to_string_lossy()}), text);
         }
         OperatorCommand::Revoke { name } => {
             let client = context.create_client()?;
@@ -66,9 +72,14 @@ pub async fn run_operator_command(command: OperatorCommand, context: &Context) -
             let operators = client.get_access().await?.operators;
             let rows = operators.iter().map(|operator| {
                 let state = if operator.is_revoked { "revoked" } else { "active" };
-                [operator.name.clone(), state.into(), operator.expires_at_ms.map(format_time).unwrap_or_default()]
+                [
+                    operator.name.clone(),
+                    operator.role.to_string(),
+                    state.into(),
+                    operator.expires_at_ms.map(format_time).unwrap_or_default(),
+                ]
             });
-            let table = format_table(["OPERATOR", "STATE", "VALID UNTIL"], rows);
+            let table = format_table(["OPERATOR", "ROLE", "STATE", "VALID UNTIL"], rows);
             context.output.print_result(&json!({"operators": operators}), table);
         }
     }

@@ -6,6 +6,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::leader::Step;
 use shardfold_core::protocol::access::AccessChange;
 use shardfold_core::protocol::control::{NewSite, Request, Response};
+use shardfold_core::role::OperatorRole;
 
 use super::Cluster;
 use crate::config::get_site_id;
@@ -25,7 +26,9 @@ impl Cluster {
         let authority = Certificate { identity: Identity::AUTHORITY, is_revoked: false };
         let operators = self.certificates.iter().rev().filter(|certificate| certificate.identity.is_operator());
         let operator = operators.take(2 * OPERATOR_COUNT).choose(&mut self.random).cloned();
-        let name = format!("operator-{}", self.random.random_range(0..OPERATOR_COUNT));
+        let index = self.random.random_range(0..OPERATOR_COUNT);
+        let role = if index == 0 { OperatorRole::Reader } else { OperatorRole::Admin };
+        let name = format!("operator-{index}");
         let (site, request_pem) = (get_site_id(self.random.random_range(0..REVOCABLE_SITE_COUNT)), String::new());
         match (self.random.random_range(0..10), operator) {
             (0..4, Some(operator)) => {
@@ -34,7 +37,9 @@ impl Cluster {
                     self.revoke_certificates(&renewed, &request, &renewed);
                 }
             }
-            (4, Some(operator)) => _ = self.request_certificate(&operator, &Request::AddOperator { name, request_pem }),
+            (4, Some(operator)) => {
+                _ = self.request_certificate(&operator, &Request::AddOperator { name, request_pem, role })
+            }
             (5, _) => {
                 let owner = Identity::build_operator(&name, 0);
                 self.revoke_certificates(
@@ -54,12 +59,15 @@ impl Cluster {
                 let identity = Identity::Site { site, generation: 0 };
                 self.request_certificate(&authority, &Request::IssueCertificate { identity, request_pem });
             }
-            _ => _ = self.request_certificate(&authority, &Request::AddOperator { name, request_pem }),
+            _ => _ = self.request_certificate(&authority, &Request::AddOperator { name, request_pem, role }),
         }
     }
 
     fn request_certificate(&mut self, caller: &Certificate, request: &Request) -> Option<Identity> {
         let Step::Sign { identity, .. } = self.call_leader(&caller.identity, request) else { return None };
+        let is_own = identity.to_string() == caller.identity.to_string();
+        let is_admin = |identity: &Identity| identity.check_role(OperatorRole::Admin).is_ok();
+        assert!(is_admin(&caller.identity) || is_own && !is_admin(&identity), "a reader has obtained {identity:?}");
         self.certificates.push(Certificate { identity: identity.clone(), is_revoked: caller.is_revoked });
         Some(identity)
     }

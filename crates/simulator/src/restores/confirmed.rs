@@ -6,10 +6,13 @@ use shardfold_core::constant::Constant;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, RoundSet};
 use shardfold_core::leader::Step;
+use shardfold_core::metrics::MetricValue;
 use shardfold_core::protocol::control::{Request, Response, RoundSelector};
 use shardfold_core::settings::SettingValue;
 
 use super::{Cluster, EVENT_COUNT};
+
+const METRIC_NAME: &str = "accuracy";
 
 /// What clients were told by any log.
 #[derive(Default)]
@@ -19,6 +22,7 @@ pub(super) struct ConfirmedChanges {
     site_timeout_ms: Option<u64>,
     keep_rounds: Option<u32>,
     max_norm_ratio: Option<Constant>,
+    evaluation: Option<(RoundId, MetricValue)>,
 }
 
 impl Cluster {
@@ -55,6 +59,12 @@ impl Cluster {
             Command::SetSettings { site_timeout_ms: self.confirmed.site_timeout_ms, keep_rounds: None }
         };
         self.apply_command(Some(&Identity::AUTHORITY), command).expect("the value is valid");
+        if let Some(round) = self.state.get_last_committed_round() {
+            let value = MetricValue(value.into());
+            let command = Command::AttachMetrics { round, metrics: vec![(METRIC_NAME.into(), value)] };
+            self.apply_command(Some(&Identity::AUTHORITY), command).expect("the round is committed");
+            self.confirmed.evaluation = Some((round, value));
+        }
     }
 
     /// Call it once every log is merged.
@@ -69,5 +79,8 @@ impl Cluster {
             "max_norm_ratio is reverted"
         );
         assert!(actual.keep_rounds.is_none() || actual.keep_rounds >= expected.keep_rounds, "keep_rounds is lowered");
+        if let Some((round, value)) = expected.evaluation {
+            assert_eq!(self.state.get_evaluation(round).get(METRIC_NAME), Some(&value), "an evaluation is reverted");
+        }
     }
 }

@@ -49,7 +49,10 @@ impl Cluster {
         if let Some(site) = opened.iterate_undecided_sites().next() {
             let updates = Some(opened.get_update_kind());
             let offer = Offer { weight: 1, digest: Digest(self.random.random()), updates, ..Offer::default() };
-            _ = self.apply_command(None, Command::Offer { round, site, offer, base: opened.base, waited_ms: 0 });
+            _ = self.apply_command(
+                None,
+                Command::Offer { round, site, offer, base: opened.base, waited_ms: 0, metrics: Default::default() },
+            );
             _ = self.apply_command(None, Command::ChangeRound { round, change: RoundChange::Cutoff });
             let chain = build_chain(&opened.shape, &self.state.get_round(round).expect("it is hot").members, &[]);
             self.accept_sums(&[chain.last().expect("a site has offered").name]);

@@ -35,7 +35,7 @@ impl Fixture {
         let statistics = Some(UpdateStatistics { norm: Constant(norm), max_magnitude: Constant(norm) });
         let offer = Offer { statistics, updates, ..build_offer(site) };
         let (round, site, base) = (self.state.last_round, SiteId(site), base.map(RoundId));
-        self.apply(Command::Offer { round, site, offer, base, waited_ms: 0 }).map(drop)
+        self.apply(Command::Offer { round, site, offer, base, waited_ms: 0, metrics: Default::default() }).map(drop)
     }
 
     fn offer_norm(&mut self, site: u64, norm: f32) -> Result<()> {

@@ -32,7 +32,15 @@ impl Fixture {
 
     fn apply_offer(&mut self, site: u64, offer: Offer, waited_ms: u64) -> Result<()> {
         let round = self.state.last_round;
-        self.apply(Command::Offer { round, site: SiteId(site), offer, base: None, waited_ms }).map(drop)
+        self.apply(Command::Offer {
+            round,
+            site: SiteId(site),
+            offer,
+            base: None,
+            waited_ms,
+            metrics: Default::default(),
+        })
+        .map(drop)
     }
 
     fn resume_after_outage(&mut self, outage_ms: u64, clock_step_ms: u64) {

@@ -69,6 +69,7 @@ pub fn list_requested_cold_rounds(state: &ClusterState, identity: &Identity, req
         | Request::GetRound { round }
         | Request::WaitRound { round, .. }
         | Request::ExplainRound { round }
+        | Request::AttachMetrics { round, .. }
         | Request::GetReceipt { round, .. }
         | Request::ChangeRound { round, .. }
         | Request::OpenRollback { base: round, .. }

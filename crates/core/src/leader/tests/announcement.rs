@@ -23,7 +23,14 @@ fn no_reply_names_a_round_before_its_announcement() {
         Request::GetRound { round: ROUND },
         Request::WaitRound { round: ROUND, is_observer: false },
         Request::PollSite { round: ROUND, known_serial: 0, report: SiteReport::default() },
-        Request::Offer { round: ROUND, offer: build_offer(1), layout_id, base: None, waited_ms: 0 },
+        Request::Offer {
+            round: ROUND,
+            offer: build_offer(1),
+            layout_id,
+            base: None,
+            waited_ms: 0,
+            metrics: Default::default(),
+        },
     ];
     assert_eq!(harness.call(&site, NEXT_ROUND), Response::Pending);
     for request in requests.iter().chain([&Request::Decline { round: ROUND }]) {

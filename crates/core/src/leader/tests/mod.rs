@@ -5,6 +5,7 @@ mod attempts;
 mod capacity;
 mod copies;
 mod deadline;
+mod feature_gates;
 mod placement;
 mod random_requests;
 mod requests;

@@ -12,10 +12,12 @@ use crate::cluster::{ClusterState, TimelineCommand};
 use crate::constant::Constant;
 use crate::geometry::VectorSpec;
 use crate::ids::{RoundId, TimelineId};
+use crate::metrics::{MetricValue, MetricValues};
 use crate::model::Model;
 use crate::protocol::archive::{ArchiveChange, ArchiveDestination};
 use crate::protocol::control::{Invitation, NewSite, RoundChange, RoundOptions, RoundSelector, Schedule};
 use crate::protocol::download::DownloadReport;
+use crate::settings::ReadAccess;
 use crate::statistics::{Statistic, UpdateStatistics};
 use crate::step::{Algorithm, Optimizer};
 use crate::update_kind::{UpdateDtype, UpdateKind};
@@ -121,6 +123,11 @@ impl Generator {
             Request::ExplainRound { round },
             Request::ListRoundRecords { after: round },
             Request::ListActions { after: Version(round.0) },
+            Request::ListReaders { after: round },
+            Request::AttachMetrics { round, metrics: self.build_metrics() },
+            Request::ChangeSettings(vec![crate::settings::SettingValue::ReadAccess(
+                self.choose(&[ReadAccess::All, ReadAccess::Contributors]),
+            )]),
             Request::GetRecordGaps,
             Request::ListSites,
         ];
@@ -133,7 +140,18 @@ impl Generator {
         let (round, other) = (state.last_round, self.choose_round(state));
         let base = self.choose(&[state.get_live_round().and_then(|round| round.base), Some(other)]);
         let layout_id = state.find_model(round).vector.layout_id;
-        Request::Offer { round, offer, layout_id, base, waited_ms: self.choose_number(0) }
+        Request::Offer {
+            round,
+            offer,
+            layout_id,
+            base,
+            waited_ms: self.choose_number(0),
+            metrics: self.build_metrics(),
+        }
+    }
+
+    fn build_metrics(&mut self) -> MetricValues {
+        [(self.choose(&["loss", "accuracy"]).into(), MetricValue(self.choose(&[0.0, 2.5, -1e100])))].into()
     }
 
     fn build_site_request(&mut self, state: &ClusterState) -> Request {

@@ -7,7 +7,7 @@ use crate::protocol::control::{NewSite, RoundChange, RoundSelector};
 
 fn build_offer_request(harness: &Harness) -> Request {
     let (round, layout_id) = (harness.fixture.state.last_round, harness.fixture.state.get_model().vector.layout_id);
-    Request::Offer { round, offer: build_offer(1), layout_id, base: None, waited_ms: 0 }
+    Request::Offer { round, offer: build_offer(1), layout_id, base: None, waited_ms: 0, metrics: Default::default() }
 }
 
 #[test]

@@ -1,0 +1,111 @@
+//! The metrics of rounds: the means of the accepted sites' values, and the evaluations of operators.
+//!
+//! A cold round's record never changes, so the evaluations are stored beside the rounds, as a part of the `Configuration`.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, Round};
+use crate::error::{Error, ErrorCode, Result};
+use crate::identity::Identity;
+use crate::ids::{RoundId, UnixMillis};
+use crate::metrics::{MetricMean, MetricValue, MetricValues, check_metric_count, check_metrics, compute_means};
+use crate::protocol::view::{RoundMetrics, RoundState};
+
+/// Older evaluations remain only in the record of actions.
+const MAX_EVALUATED_ROUND_COUNT: usize = 1024;
+
+/// Each value has the time of its entry, by which a merge of two logs keeps the later one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Evaluations(BTreeMap<RoundId, BTreeMap<String, (MetricValue, UnixMillis)>>);
+
+impl Evaluations {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn merge_values(&mut self, other: Self) {
+        for (id, values) in other.0 {
+            let own = self.0.entry(id).or_default();
+            for (name, entry) in values {
+                let known = own.entry(name).or_insert(entry);
+                *known = std::cmp::max_by_key(*known, entry, |&(_, time_ms)| time_ms);
+            }
+        }
+        self.evict_rounds();
+    }
+
+    fn evict_rounds(&mut self) {
+        while self.0.len() > MAX_EVALUATED_ROUND_COUNT {
+            self.0.pop_first();
+        }
+    }
+}
+
+impl Round {
+    /// Replaces the sites' values by their means, once the round has ended.
+    pub(super) fn finish_metrics(&mut self) {
+        let site_metrics = std::mem::take(&mut self.site_metrics);
+        let accepted =
+            site_metrics.iter().filter(|&(&site, _)| self.state == RoundState::Committed && self.is_accepted(site));
+        self.metric_means = compute_means(accepted.map(|(site, values)| (self.members[site].offer.weight, values)));
+    }
+
+    /// A site gets no mean of fewer sites than the result may have, and none of a hidden round.
+    pub(crate) fn select_metric_means(&self, reader: &Identity) -> MetricValues {
+        let is_visible =
+            |mean: &MetricMean| reader.is_operator() || !self.is_hidden_from_sites && mean.site_count >= self.min_sites;
+        let means = self.metric_means.iter().filter(|(_, mean)| is_visible(mean));
+        means.map(|(name, mean)| (name.clone(), mean.mean)).collect()
+    }
+
+    pub(crate) fn count_metric_sites(&self) -> BTreeMap<String, u32> {
+        self.metric_means.iter().map(|(name, mean)| (name.clone(), mean.site_count)).collect()
+    }
+}
+
+impl ClusterState {
+    /// Adds `metrics` to the evaluation of round `id`, or replaces the values of their names.
+    pub(super) fn attach_metrics(&mut self, id: RoundId, metrics: MetricValues) -> Result<()> {
+        check_metrics(&metrics)?;
+        if !self.is_committed(id) {
+            let round = self.load_round(id)?;
+            let message = format!("round {id} has not committed yet");
+            return Err(if round.is_live() {
+                Error::new(ErrorCode::NotCommitted, message)
+            } else {
+                round.build_abort_error()
+            });
+        }
+        if self.evaluations.0.range(id..).filter(|(later, _)| **later != id).count() >= MAX_EVALUATED_ROUND_COUNT {
+            let message =
+                format!("only the last {MAX_EVALUATED_ROUND_COUNT} evaluations are kept, and round {id} is older");
+            return Err(Error::new(ErrorCode::Expired, message));
+        }
+        let mut values = self.evaluations.0.get(&id).cloned().unwrap_or_default();
+        values.extend(metrics.into_iter().map(|(name, value)| (name, (value, self.applied_at_ms))));
+        check_metric_count(values.len())?;
+        self.evaluations.0.extend((!values.is_empty()).then_some((id, values)));
+        self.evaluations.evict_rounds();
+        Ok(())
+    }
+
+    pub fn get_evaluation(&self, id: RoundId) -> MetricValues {
+        let values = self.evaluations.0.get(&id).into_iter().flatten();
+        values.map(|(name, &(value, _))| (name.clone(), value)).collect()
+    }
+
+    /// Returns the evaluations of the `limit` highest rounds that have one, highest first.
+    pub(crate) fn list_recent_evaluations(&self, limit: usize) -> Vec<RoundMetrics> {
+        let rounds = self.evaluations.0.keys().rev().take(limit);
+        rounds.map(|&round| RoundMetrics { round, metrics: self.get_evaluation(round) }).collect()
+    }
+
+    /// Returns the means of the last hot commit that has sites.
+    pub(crate) fn find_latest_metrics(&self) -> Option<RoundMetrics> {
+        let round = self.rounds.values().rfind(|round| round.state == RoundState::Committed && round.has_sites())?;
+        let metrics = round.select_metric_means(&Identity::AUTHORITY);
+        (!metrics.is_empty()).then_some(RoundMetrics { round: round.shape.round, metrics })
+    }
+}
