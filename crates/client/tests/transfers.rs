@@ -82,6 +82,40 @@ impl RangeSource for DelayedSource {
     }
 }
 
+/// Its reads wait while the lock is held for writing.
+struct HangingSource(Arc<dyn RangeSource>, tokio::sync::RwLock<()>);
+
+impl RangeSource for HangingSource {
+    fn read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let _guard = self.1.blocking_read();
+        self.0.read_range(offset, buffer)
+    }
+
+    fn try_read_range(&self, _offset: u64, _buffer: &mut [u8]) -> Result<bool> {
+        Ok(false)
+    }
+}
+
+#[tokio::test]
+async fn report_a_hanging_read_before_and_during_the_upload() {
+    for is_site_waiting in [true, false] {
+        let fixture = Fixture::new([Fault::None; 4]);
+        let (client, state) = (&fixture.client, &fixture.cluster.state);
+        state.lock().is_site_waiting = is_site_waiting;
+        let file = TensorSet::open(&fixture.update_path).unwrap().into_source();
+        let source = Arc::new(HangingSource(file, Default::default()));
+        let update = client.prepare_update(Update::Source(source.clone()), 1, Default::default()).await.unwrap();
+        let (guard, options) = (source.1.write().await, SubmitOptions::default());
+        let recovery = async {
+            wait_until(|| state.lock().site_report.pending_read_ms >= 500).await;
+            drop(guard);
+            state.lock().is_site_waiting = false;
+        };
+        let (receipt, ()) = tokio::join!(client.submit_prepared(RoundId(1), &update, &options), recovery);
+        assert_eq!(receipt.unwrap().bytes_sent, UPDATE_BYTES);
+    }
+}
+
 #[tokio::test]
 async fn send_each_byte_once_despite_delayed_reads() {
     let fixture = Fixture::new([Fault::None; 4]);

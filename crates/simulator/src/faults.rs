@@ -70,6 +70,10 @@ pub enum Fault {
         indexes: Vec<usize>,
         duration: u64,
     },
+    /// The reads of these sites' updates hang for the rest of the round, while their heartbeats continue.
+    StorageOutage {
+        indexes: Vec<usize>,
+    },
     /// Crashes both holders of the first slice of the live round's accepted sum, if it has one.
     HolderOutage {
         duration: u64,
@@ -283,6 +287,12 @@ impl Simulation {
                 for process in indexes.into_iter().map(Process::Site) {
                     self.permit_process_failure(process);
                     self.events.pause_process(process, duration);
+                }
+            }
+            Fault::StorageOutage { indexes } => {
+                for index in indexes {
+                    self.permit_process_failure(Process::Site(index));
+                    self.sites[index].is_storage_hung = true;
                 }
             }
             Fault::HolderOutage { duration } => {

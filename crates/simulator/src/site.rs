@@ -41,6 +41,8 @@ struct Target {
     dialed_at: u64,
     responded_at: u64,
     has_responded: bool,
+    /// The connection waits for a read of the update, so it answers no further command.
+    is_blocked: bool,
 }
 
 #[derive(Default)]
@@ -50,6 +52,10 @@ pub(crate) struct Site {
     /// The unsent messages, each with the time at which it was queued.
     pub uplink_queue: VecDeque<(u64, Connection, Message)>,
     pub bytes_sent: u64,
+    /// No read of the update returns until the site restarts.
+    pub is_storage_hung: bool,
+    /// When the first such read began.
+    blocked_at: Option<u64>,
     targets: BTreeMap<usize, Target>,
 }
 
@@ -104,7 +110,7 @@ impl Simulation {
     }
 
     fn poll_site(&mut self, index: usize, submission: Rc<Submission>, known_serial: u64) {
-        let Site { targets, bytes_sent, .. } = &self.sites[index];
+        let Site { targets, bytes_sent, blocked_at, .. } = &self.sites[index];
         let is_silent = |target: &Target| self.events.now - target.responded_at >= TARGET_TIMEOUT;
         let silent = targets.iter().filter(|(_, target)| is_silent(target));
         let unreachable: Vec<_> = silent.map(|(&aggregator, _)| get_aggregator_name(aggregator)).collect();
@@ -114,7 +120,8 @@ impl Simulation {
             bytes_sent: *bytes_sent,
             unreachable,
             reachable_count,
-            is_ready_to_send: true,
+            is_ready_to_send: blocked_at.is_none(),
+            pending_read_ms: blocked_at.map_or(0, |time| (self.events.now - time) / MILLISECOND),
             ..SiteReport::default()
         };
         let request = Request::PollSite { round: submission.round, known_serial, report };
@@ -134,6 +141,9 @@ impl Simulation {
     }
 
     fn apply_site_view(&mut self, index: usize, submission: Rc<Submission>, view: SiteView) {
+        if view.is_test_read_requested && self.sites[index].is_storage_hung {
+            self.sites[index].blocked_at.get_or_insert(self.events.now);
+        }
         let listed: Vec<usize> = view.targets.iter().map(|target| parse_aggregator_index(&target.node)).collect();
         let (targets, now) = (&mut self.sites[index].targets, self.events.now);
         let removed: Vec<_> = targets.extract_if(.., |aggregator, _| !listed.contains(aggregator)).collect();
@@ -143,6 +153,7 @@ impl Simulation {
                 dialed_at: now,
                 responded_at: now,
                 has_responded: false,
+                is_blocked: false,
             });
         }
         for connection in removed.into_iter().filter_map(|(_, target)| target.connection) {
@@ -193,13 +204,13 @@ impl Simulation {
     pub(crate) fn answer_ping_at_once(&mut self, connection: Connection) -> bool {
         let target = self.sites[connection.site].targets.get_mut(&connection.aggregator);
         let is_running = !self.events.is_paused(Process::Site(connection.site));
-        let target = target.filter(|target| is_running && target.connection == Some(connection));
+        let target = target.filter(|target| is_running && !target.is_blocked && target.connection == Some(connection));
         target.map(|target| (target.responded_at, target.has_responded) = (self.events.now, true)).is_some()
     }
 
     /// `None` is a reset or a refusal.
     pub(crate) fn receive_command(&mut self, connection: Connection, command: Option<UploadCommand>) {
-        let Site { submission, targets, .. } = &mut self.sites[connection.site];
+        let Site { submission, targets, is_storage_hung, blocked_at, .. } = &mut self.sites[connection.site];
         let target = targets.get_mut(&connection.aggregator).filter(|target| target.connection == Some(connection));
         let (Some(target), Some(submission)) = (target, submission.clone()) else {
             if command == Some(UploadCommand::Ping) {
@@ -212,6 +223,11 @@ impl Simulation {
         }
         match command {
             None | Some(UploadCommand::Close(_)) => target.connection = None,
+            Some(UploadCommand::Pull { .. } | UploadCommand::PullLanes { .. }) if *is_storage_hung => {
+                target.is_blocked = true;
+                blocked_at.get_or_insert(self.events.now);
+            }
+            Some(_) if target.is_blocked => {}
             Some(UploadCommand::SetCompression(_) | UploadCommand::SetReference(_)) => {}
             Some(UploadCommand::Ping) => self.send_to_aggregator(connection, Message::Pong),
             Some(UploadCommand::Prove { slice }) => {

@@ -193,17 +193,20 @@ fn bound_the_cost_of_an_outage_of_many_sites_at_any_fleet_size() {
             Some(percent) => (percent..percent + 45).contains(&(100 * index / site_count)),
             None => index % 20 < 9,
         };
-        let mut simulation = start_cluster(config);
         let indexes: Vec<_> = (0..site_count).filter(is_lost).collect();
-        simulation.schedule_fault(8 * SECOND, Fault::SiteOutage { indexes, duration: 3600 * SECOND });
-        let id = simulation.run_round(1200 * SECOND);
-        let round = simulation.get_state().get_round(id).unwrap();
-        let seconds = (round.ended_at_ms.unwrap() - round.opened_at_ms) as f64 / 1000.0;
-        println!("{site_count} sites, from {first_lost_percent:?}: {seconds} s instead of {fault_free} s");
-        // A site that has sent all its bytes before the outage may still be accepted.
-        let dropped_count = round.dropped_count as usize;
-        assert!(round.get_manifest().is_some() && dropped_count > site_count / 5, "dropped_count={dropped_count}");
-        assert!(seconds <= fault_free + 60.0, "{seconds} s with site_count={site_count}");
+        let freeze = Fault::SiteOutage { indexes: indexes.clone(), duration: 3600 * SECOND };
+        for (name, fault) in [("freeze", freeze), ("hang", Fault::StorageOutage { indexes })] {
+            let mut simulation = start_cluster(config.clone());
+            simulation.schedule_fault(8 * SECOND, fault);
+            let id = simulation.run_round(1200 * SECOND);
+            let round = simulation.get_state().get_round(id).unwrap();
+            let seconds = (round.ended_at_ms.unwrap() - round.opened_at_ms) as f64 / 1000.0;
+            println!("{site_count} sites, {name} from {first_lost_percent:?}: {seconds} s instead of {fault_free} s");
+            // A site that has sent all its bytes before the outage may still be accepted.
+            let dropped_count = round.dropped_count as usize;
+            assert!(round.get_manifest().is_some() && dropped_count > site_count / 5, "dropped_count={dropped_count}");
+            assert!(seconds <= fault_free + 60.0, "{seconds} s for a {name} with site_count={site_count}");
+        }
     });
 }
 

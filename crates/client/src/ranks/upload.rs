@@ -57,14 +57,16 @@ impl RankGroup {
     pub fn merge_reports(&self, merged: &mut SiteReport) {
         // The rate limit applies to each rank.
         merged.min_upload_ms /= self.rank_count as u64;
-        for SiteReport { bytes_sent, unreachable, stalled, reachable_count, min_upload_ms: _, is_ready_to_send } in
-            self.upload.reports.lock().values()
+        for SiteReport {
+            bytes_sent, unreachable, stalled, reachable_count, is_ready_to_send, pending_read_ms, ..
+        } in self.upload.reports.lock().values()
         {
             merged.bytes_sent += bytes_sent;
             merged.unreachable.extend_from_slice(unreachable);
             merged.stalled.extend_from_slice(stalled);
             merged.reachable_count += reachable_count;
             merged.is_ready_to_send &= is_ready_to_send;
+            merged.pending_read_ms = merged.pending_read_ms.max(*pending_read_ms);
         }
     }
 

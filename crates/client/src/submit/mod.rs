@@ -2,6 +2,7 @@
 
 mod base_comparison;
 mod block_tags;
+mod blocking_reads;
 mod compared_results;
 mod connection;
 mod copied_tensors;

@@ -17,7 +17,6 @@ use shardfold_transport::{FrameWriter, LinkMeter, RateLimiter, read_tcp_info};
 
 use super::session::Session;
 use crate::client::choose_chunk_bytes;
-use crate::parallel::run_blocking;
 use crate::reference::UploadEncoder;
 
 /// A connection holds this much plaintext while it sends, and none while it is idle.
@@ -273,9 +272,6 @@ impl<'a> PayloadSender<'a> {
         if source.try_read_range(range.start, &mut buffer).map_err(Disconnect::Fatal)? {
             return Ok(buffer);
         }
-        let source = source.clone();
-        run_blocking(move || source.read_range(range.start, &mut buffer).map(|()| buffer))
-            .await
-            .map_err(Disconnect::Fatal)
+        self.session.blocking_reads.read_range(source.clone(), range.start, buffer).await.map_err(Disconnect::Fatal)
     }
 }

@@ -20,6 +20,7 @@ use tokio::sync::{OnceCell, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::blocking_reads::BlockingReads;
 use super::connection::{Liveness, serve_target};
 use super::prepare::{PreparedUpdate, count_update_bytes};
 use super::{Receipt, SubmitOptions, Until};
@@ -49,6 +50,7 @@ pub(super) struct Session {
     pub target_count: AtomicUsize,
     /// The first block that was read with other bytes than the offered ones.
     pub changed_range: OnceLock<Range<u64>>,
+    pub blocking_reads: BlockingReads,
     bytes_sent: AtomicU64,
     /// Has one more reference for each reply that waits for the site's own storage or rate limit.
     local_waits: Arc<()>,
@@ -80,6 +82,7 @@ pub(super) async fn run_session(
         handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
         target_count: AtomicUsize::new(0),
         changed_range: OnceLock::new(),
+        blocking_reads: BlockingReads::default(),
         bytes_sent: AtomicU64::new(0),
         local_waits: Arc::default(),
     });
@@ -131,6 +134,12 @@ async fn follow_outcome(
                 sleep(REPEATED_OFFER_DELAY).await;
                 session.send_offer(Duration::ZERO).await?;
             }
+        }
+        if view.is_test_read_requested {
+            let PreparedUpdate { source, geometry, .. } = &session.update;
+            session
+                .blocking_reads
+                .start_test_read(source.clone(), geometry.get_input_range(0..geometry.lane_count).end);
         }
         let endpoints: HashSet<_> = view.targets.into_iter().collect();
         session.target_count.fetch_max(endpoints.len(), Ordering::Relaxed);
@@ -286,6 +295,7 @@ impl Session {
         let min_upload_ms = self.limiter.get_rate().map_or(0, |rate| wire_bytes * 1000 / rate);
         let mut report = SiteReport { bytes_sent: self.get_bytes_sent(), min_upload_ms, ..SiteReport::default() };
         report.is_ready_to_send = Arc::strong_count(&self.local_waits) == 1;
+        report.pending_read_ms = self.blocking_reads.find_pending_ms().unwrap_or(0);
         // All connections share the queue of the site's uplink. A target that has not answered yet has no measurement.
         let dial_tick_count = (2 * self.client.tls.get_dial_round_trip().as_millis() as u64 / PING_INTERVAL_MS) as i32;
         let path_tick_count =

@@ -58,6 +58,8 @@ pub struct State {
     pub is_round_deleted: bool,
     /// A site that has fallen silent is accepted instead of dropped.
     pub is_silent_site_accepted: bool,
+    /// The site has no targets, and is asked for test reads.
+    pub is_site_waiting: bool,
     pub ignored_request_count: usize,
 }
 
@@ -212,8 +214,9 @@ impl MockCluster {
                 Response::Site(SiteView {
                     serial: 1,
                     outcome,
-                    targets: self.download.endpoints.clone(),
+                    targets: if state.is_site_waiting { Vec::new() } else { self.download.endpoints.clone() },
                     update_dtype: Default::default(),
+                    is_test_read_requested: state.is_site_waiting,
                 })
             }
             Request::GetDownload { .. } if state.is_round_deleted => {

@@ -141,8 +141,11 @@ impl Leader {
                 .filter(|(_, aggregator)| aggregator.is_target_of(site) || needs_probe && aggregator.is_up());
             targets.extend(aggregators.map(|(_, aggregator)| aggregator.get_endpoint()));
         }
-        let serial = BuildHasherDefault::<DefaultHasher>::new().hash_one((&outcome, &targets)) | 1;
-        SiteView { serial, outcome, targets, update_dtype: round.update_rules.dtype }
+        let is_test_read_requested =
+            outcome == SiteOutcome::Uploading && self.live.as_ref().is_some_and(|live| live.sites.is_any_read_awaited);
+        let serial =
+            BuildHasherDefault::<DefaultHasher>::new().hash_one((&outcome, &targets, is_test_read_requested)) | 1;
+        SiteView { serial, outcome, targets, update_dtype: round.update_rules.dtype, is_test_read_requested }
     }
 
     /// `frozen_round` has the frozen tensors of `model`, if there are any.

@@ -241,4 +241,7 @@ pub struct SiteReport {
     /// No reply waits for the site's own storage or rate limit. Releases before 0.5.0 do not say.
     #[serde(default)]
     pub is_ready_to_send: bool,
+    /// For how long its oldest unfinished read of the update has lasted, or 0.
+    #[serde(default)]
+    pub pending_read_ms: u64,
 }

@@ -55,6 +55,10 @@ pub struct SiteView {
     /// The round's, for an accepted site that was revoked and can no longer read the round.
     #[serde(default, skip_serializing_if = "UpdateDtype::is_f32")]
     pub update_dtype: UpdateDtype,
+    /// The storage of other sites hangs. The site reads some bytes of its update, so that its heartbeats show before its
+    /// turn whether its own does.
+    #[serde(default)]
+    pub is_test_read_requested: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -29,7 +29,9 @@ pub(super) struct DelayFactors {
 
 impl DelayFactors {
     pub fn new(review: &Review, records: &BTreeMap<SiteId, SiteRecord>) -> Self {
-        let missing = records.iter().filter(|(_, record)| !record.is_present(review.limits, review.clock.get_now()));
+        let now = review.clock.get_now();
+        let missing =
+            records.iter().filter(|(_, record)| record.is_blocked() || !record.is_present(review.limits, now));
         let missing_count = missing.clone().count();
         let lost_sites: Vec<_> = missing.filter(|(_, record)| !record.is_responsive).map(|(&site, _)| site).collect();
         let overloaded =

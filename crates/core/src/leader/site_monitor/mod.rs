@@ -82,6 +82,10 @@ struct SiteRecord {
     absent_ms: u64,
     /// The same for the time without progress while an aggregator waits for it.
     silent_ms: u64,
+    /// `SiteReport::pending_read_ms`, or 0 if the same heartbeat reported progress.
+    pending_read_ms: u64,
+    /// The part of that time that counts toward the timeout.
+    blocked_ms: u64,
 }
 
 impl SiteRecord {
@@ -155,6 +159,8 @@ pub(super) struct SiteMonitor {
     pub suspects: Vec<SiteId>,
     /// The cluster may be why sites are missing, so the site timeout is prolonged.
     pub is_delay_common: bool,
+    /// A suspect's read of its update hangs, so all sites should test theirs.
+    pub is_any_read_awaited: bool,
 }
 
 impl SiteMonitor {
@@ -167,7 +173,7 @@ impl SiteMonitor {
     pub fn restart_timeouts(&mut self, now: u64) {
         self.reviewed_at = now;
         for record in self.records.values_mut() {
-            (record.heartbeat_at, record.absent_ms, record.silent_ms) = (None, 0, 0);
+            (record.heartbeat_at, record.absent_ms, record.silent_ms, record.blocked_ms) = (None, 0, 0, 0);
         }
     }
 
@@ -180,6 +186,8 @@ impl SiteMonitor {
         if record.bytes_sent != report.bytes_sent {
             record.progressed_at = now;
         }
+        record.pending_read_ms = if record.bytes_sent == report.bytes_sent { report.pending_read_ms } else { 0 };
+        record.blocked_ms = record.blocked_ms.min(record.pending_read_ms);
         record.bytes_sent = report.bytes_sent;
         record.min_upload_ms = Some(record.min_upload_ms.unwrap_or(u64::MAX).min(report.min_upload_ms));
         record.record_paths(report, aggregators, now);
@@ -231,6 +239,7 @@ impl SiteMonitor {
         }
         self.mark_saturated_aggregators(aggregators, clock.get_now());
         let suspects = self.records.iter().filter(|(_, record)| record.is_suspect());
+        self.is_any_read_awaited = suspects.clone().any(|(_, record)| record.is_blocked());
         self.suspects = suspects.map(|(&site, _)| site).collect();
         drops
     }

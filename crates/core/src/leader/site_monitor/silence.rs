@@ -29,6 +29,11 @@ impl SiteRecord {
     pub(super) fn is_suspect(&self) -> bool {
         u128::from(self.silent_ms) >= REPLY_TIMEOUT.as_millis()
     }
+
+    /// Returns whether a read of its update hangs. It then counts as missing, although its heartbeats arrive.
+    pub(super) fn is_blocked(&self) -> bool {
+        u128::from(self.pending_read_ms) >= REPLY_TIMEOUT.as_millis()
+    }
 }
 
 impl SiteMonitor {
@@ -44,7 +49,7 @@ impl SiteMonitor {
             if can_accept {
                 review.advance_site_timeouts(site, record, elapsed_ms, factor, &factors, are_calls_delayed);
             } else {
-                (record.absent_ms, record.silent_ms) = (0, 0);
+                (record.absent_ms, record.silent_ms, record.blocked_ms) = (0, 0, 0);
             }
         }
         let held_timeout_ms = self.recent_returns.hold_min_timeout_ms(review, &factors);
@@ -57,7 +62,10 @@ impl SiteMonitor {
         let absent_timeout_ms = review.limits.site_timeout_ms.max(MIN_ABSENT_TIMEOUT_MS).max(self.min_timeout_ms);
         let silent_timeout_ms = review.limits.get_timeout_ms().max(self.min_timeout_ms);
         // The timeout of a site that failed before its turn has run since its last heartbeat.
-        let absent = self.records.iter().filter(|(_, record)| record.absent_ms >= absent_timeout_ms);
+        let absent = self
+            .records
+            .iter()
+            .filter(|(_, record)| record.absent_ms >= absent_timeout_ms || record.blocked_ms >= silent_timeout_ms);
         // Aggregators wait for only one site range at a time, so an outage must not cost a wait for each range.
         let is_outage = absent.clone().count() >= MIN_GROUP_SITE_COUNT;
         let needed = absent.skip_while(|(_, record)| !record.is_suspect());
@@ -142,6 +150,7 @@ impl Review<'_> {
                 record.progressed_at = record.progressed_at.max(self.clock.get_now().saturating_sub(silent_ms));
             }
         }
+        record.blocked_ms = if record.is_blocked() { record.blocked_ms + elapsed_ms / factor } else { 0 };
         let compute_silence_ms = |observation: &Observation| {
             let factor = factor.max(factors.get_aggregator_factor(observation.aggregator));
             let counted_ms = (record.silent_ms + elapsed_ms / factor).max(MIN_REPORTED_WAIT_MS);
@@ -159,6 +168,10 @@ impl Review<'_> {
             Some(index) => {
                 let spec = &self.aggregators[index].spec;
                 (ErrorCode::DroppedUnreachable, format!("it cannot reach {} at {}", spec.name, spec.public_address))
+            }
+            None if record.is_blocked() => {
+                let cause = format!("a read of its update has not returned for {} ms", record.pending_read_ms);
+                (ErrorCode::DroppedSilent, cause)
             }
             None if record.is_responsive && !record.is_present(self.limits, self.clock.get_now()) => {
                 (ErrorCode::DroppedUnreachable, "it reaches aggregators, but not the leading coordinator".into())
