@@ -36,6 +36,8 @@ const MAX_PERMIT_DURATION: Duration = Duration::from_secs(3);
 const CLOSE_REASON_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_BACKOFF: Duration = Duration::from_millis(4);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// An aggregator can learn of an acceptance before the site does. Dialing at once would then cost both a useless handshake.
+const CLOSE_BACKOFF: Duration = Duration::from_secs(3);
 /// Another process of this site has the connection. Taking it back at once would starve both.
 const CONFLICT_BACKOFF: Duration = Duration::from_secs(6);
 
@@ -153,9 +155,12 @@ pub(super) async fn serve_target(session: Arc<Session>, endpoint: Endpoint, live
                 (backoff.take_delay_after(&error), get_retry_delay(&error).is_some())
             }
             Disconnect::Refused(error) => {
+                tracing::debug!("{} refused the upload: {error}", endpoint.node);
+                (backoff.take_delay(), true)
+            }
+            Disconnect::Closed(error) => {
                 tracing::debug!("{} closed the upload: {error}", endpoint.node);
-                let is_conflict = error.code == ErrorCode::Conflict;
-                (if is_conflict { apply_jitter(CONFLICT_BACKOFF) } else { backoff.take_delay() }, true)
+                (apply_jitter(if error.code == ErrorCode::Conflict { CONFLICT_BACKOFF } else { CLOSE_BACKOFF }), true)
             }
         };
         if has_answered {
@@ -242,7 +247,7 @@ async fn read_commands(
         }
         liveness.record_message();
         if let UploadCommand::Close(error) = command {
-            return Err(Disconnect::Refused(error));
+            return Err(Disconnect::Closed(error));
         }
         if command == UploadCommand::Ping && detector.check_socket(reader.get_socket(), min_bytes_per_second) {
             return Err(io::Error::other("TCP still throttles the connection after packet loss").into());

@@ -46,6 +46,8 @@ pub(super) enum Disconnect {
     Network(io::Error),
     /// The aggregator gave a reason. Only the coordinators decide the outcome, so the site dials again.
     Refused(Error),
+    /// The aggregator ended an upload that it had admitted, usually because the site is accepted.
+    Closed(Error),
     /// The update cannot be read.
     Fatal(Error),
 }
