@@ -18,6 +18,7 @@ use shardfold_config::{CoordinatorConfig, Profile};
 use shardfold_core::chain::Offer;
 use shardfold_core::digest::Digest;
 use shardfold_core::protocol::control::{Request, Response, RoundOptions};
+use shardfold_core::protocol::report::SiteReport;
 use shardfold_transport::ControlClient;
 
 const RETRY_FOR: Duration = Duration::from_secs(60);
@@ -99,12 +100,12 @@ async fn main() -> Result<()> {
     let get_model = Request::GetModel { with_layout: false, round: None };
     let Response::Model { vector, .. } = operator.call(&get_model, RETRY_FOR).await? else { bail!("no model") };
     let write_sequentially = async {
-        for _ in 0..1000 {
+        for _ in 0..20 {
             send_request(operator.clone(), Request::SetSchedule(None)).await?;
         }
         Ok(())
     };
-    leader.measure_phase("1000 sequential writes", write_sequentially).await?;
+    leader.measure_phase("20 sequential writes", write_sequentially).await?;
     leader.measure_phase("connect", run_sites(sites, |site| send_request(site, get_model.clone()))).await?;
     leader.measure_phase("read", run_sites(sites, |site| send_request(site, get_model.clone()))).await?;
 
@@ -133,7 +134,8 @@ async fn main() -> Result<()> {
     let poll_until_done = |site: ControlClient| async move {
         let (started_at, mut known_serial) = (Instant::now(), 0);
         while started_at.elapsed() < POLL_TIME {
-            let poll = Request::PollSite { round, known_serial, report: Default::default() };
+            let report = SiteReport { is_view_cached: known_serial != 0, ..SiteReport::default() };
+            let poll = Request::PollSite { round, known_serial, report };
             if let Response::Site(view) = site.call(&poll, RETRY_FOR).await? {
                 known_serial = view.serial;
             }

@@ -51,6 +51,8 @@ pub(super) struct Session {
     /// The first block that was read with other bytes than the offered ones.
     pub changed_range: OnceLock<Range<u64>>,
     pub blocking_reads: BlockingReads,
+    /// The leader's last view, with the targets of all ranks.
+    last_view: Mutex<Option<SiteView>>,
     bytes_sent: AtomicU64,
     /// Has one more reference for each reply that waits for the site's own storage or rate limit.
     local_waits: Arc<()>,
@@ -83,6 +85,7 @@ pub(super) async fn run_session(
         target_count: AtomicUsize::new(0),
         changed_range: OnceLock::new(),
         blocking_reads: BlockingReads::default(),
+        last_view: Mutex::default(),
         bytes_sent: AtomicU64::new(0),
         local_waits: Arc::default(),
     });
@@ -264,6 +267,7 @@ impl Session {
         }
         let mut view =
             if let Some(view) = received { view } else { self.send_heartbeat(known_serial, targets).await? };
+        *self.last_view.lock() = Some(view.clone());
         if let Some(group) = &self.client.ranks {
             group.distribute_view(&mut view);
         }
@@ -273,8 +277,11 @@ impl Session {
     async fn send_heartbeat(&self, known_serial: u64, targets: &Targets) -> Result<SiteView> {
         let started_at = Instant::now();
         loop {
-            let request = Request::PollSite { round: self.round, known_serial, report: self.build_report(targets) };
+            let cached_view = self.last_view.lock().clone().filter(|view| view.serial == known_serial);
+            let report = SiteReport { is_view_cached: cached_view.is_some(), ..self.build_report(targets) };
+            let request = Request::PollSite { round: self.round, known_serial, report };
             match self.client.control.call(&request, HEARTBEAT_TIMEOUT).await {
+                Ok(Response::Pending) if let Some(view) = cached_view => return Ok(view),
                 Ok(response) => return expect_response!(response, Response::Site(view) => view),
                 Err(error)
                     if error.code == ErrorCode::Unavailable

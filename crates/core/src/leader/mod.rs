@@ -71,9 +71,9 @@ use crate::protocol::view::{Explanation, NodeState, RoundState};
 pub const TICK_INTERVAL_MS: u64 = 20;
 /// The interval of the decisions that depend on timers and rates: drops, suspects and moves.
 const REVIEW_INTERVAL_MS: u64 = 100;
-/// A plan, and the assignments that carry it, cost time in proportion to the slices. Planning at most once per tick
-/// interval for each this many slices keeps the cost per second constant, and delays nothing with fewer.
-const SLICES_PER_PLAN_INTERVAL: u64 = 2048;
+/// A plan, and the assignments that carry it, cost time in proportion to the slices and the sites. Planning at most once
+/// per tick interval for each this many of them keeps the cost per second constant, and delays nothing with fewer.
+const ITEMS_PER_PLAN_INTERVAL: u64 = 2048;
 
 /// What a long poll waits for.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -228,7 +228,8 @@ impl Leader {
         }
         let is_plan_due = now >= self.next_plan_ms;
         if is_plan_due {
-            self.next_plan_ms = now + state.shards.len() as u64 / SLICES_PER_PLAN_INTERVAL * TICK_INTERVAL_MS;
+            let item_count = state.shards.len() + state.get_live_round().map_or(0, |round| round.invited.len());
+            self.next_plan_ms = now + item_count as u64 / ITEMS_PER_PLAN_INTERVAL * TICK_INTERVAL_MS;
         }
         self.aggregators.update_liveness(now);
         let is_changed = std::mem::take(&mut self.aggregators.is_inventory_changed) || is_state_changed;

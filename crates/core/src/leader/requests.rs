@@ -442,8 +442,14 @@ impl Leader {
                 return Ok(Step::Wait(Topic::SiteRanges));
             }
         }
-        let view = self.build_site_view(round, site);
-        Ok(wait_or_respond(may_wait && view.serial == known_serial, Topic::Site(site), || Response::Site(view)))
+        let is_unchanged = self.compute_site_serial(round, site) == known_serial;
+        Ok(wait_or_respond(may_wait && is_unchanged, Topic::Site(site), || {
+            if is_unchanged && report.is_view_cached {
+                Response::Pending
+            } else {
+                Response::Site(self.build_site_view(round, site))
+            }
+        }))
     }
 
     /// Waits for reports that reflect the last commit or deletion, and refuses a round that the disks cannot hold.

@@ -1,11 +1,10 @@
 //! Rounds, sites and downloads as their readers see them. A site never sees another site's ID.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::RangeInclusive;
 
 use super::Leader;
-use super::aggregators::AggregatorIndex;
+use super::aggregators::{Aggregator, AggregatorIndex, compute_hash};
 use super::copies::iterate_digests;
 use super::outliers::find_outliers;
 use crate::cluster::{Acceptance, ClusterState, Round};
@@ -131,21 +130,33 @@ fn check_rounding_support(round: &Round, reader: &Identity) -> Result<()> {
 }
 
 impl Leader {
-    /// The serial is a hash of the view, so it survives a change of leader.
+    fn iterate_targets(&self, round: &Round, site: SiteId) -> impl Iterator<Item = &Aggregator> {
+        let is_uploading = round.get_site_outcome(site) == SiteOutcome::Uploading;
+        let needs_probe = self.live.as_ref().is_some_and(|live| live.sites.needs_probe(site, &self.aggregators));
+        let aggregators = self.aggregators.iterate_entries().map(|(_, aggregator)| aggregator);
+        aggregators.filter(move |entry| is_uploading && (entry.is_target_of(site) || needs_probe && entry.is_up()))
+    }
+
+    fn is_test_read_requested(&self, outcome: &SiteOutcome) -> bool {
+        *outcome == SiteOutcome::Uploading && self.live.as_ref().is_some_and(|live| live.sites.is_any_read_awaited)
+    }
+
+    /// The serial is a hash of the view, so it survives a change of leader. Most polls need nothing else.
+    pub(super) fn compute_site_serial(&self, round: &Round, site: SiteId) -> u64 {
+        let outcome = round.get_site_outcome(site);
+        let target_hash = self.iterate_targets(round, site).fold(0, |hash, target| hash ^ target.endpoint_hash);
+        compute_hash((&outcome, target_hash, self.is_test_read_requested(&outcome))) | 1
+    }
+
     pub(super) fn build_site_view(&self, round: &Round, site: SiteId) -> SiteView {
         let outcome = round.get_site_outcome(site);
-        let mut targets = Vec::new();
-        if outcome == SiteOutcome::Uploading {
-            let needs_probe = self.live.as_ref().is_some_and(|live| live.sites.needs_probe(site, &self.aggregators));
-            let aggregators = (self.aggregators.iterate_entries())
-                .filter(|(_, aggregator)| aggregator.is_target_of(site) || needs_probe && aggregator.is_up());
-            targets.extend(aggregators.map(|(_, aggregator)| aggregator.get_endpoint()));
+        SiteView {
+            serial: self.compute_site_serial(round, site),
+            is_test_read_requested: self.is_test_read_requested(&outcome),
+            outcome,
+            targets: self.iterate_targets(round, site).map(Aggregator::get_endpoint).collect(),
+            update_dtype: round.update_rules.dtype,
         }
-        let is_test_read_requested =
-            outcome == SiteOutcome::Uploading && self.live.as_ref().is_some_and(|live| live.sites.is_any_read_awaited);
-        let serial =
-            BuildHasherDefault::<DefaultHasher>::new().hash_one((&outcome, &targets, is_test_read_requested)) | 1;
-        SiteView { serial, outcome, targets, update_dtype: round.update_rules.dtype, is_test_read_requested }
     }
 
     /// `frozen_round` has the frozen tensors of `model`, if there are any.

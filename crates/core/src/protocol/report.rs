@@ -244,4 +244,7 @@ pub struct SiteReport {
     /// For how long its oldest unfinished read of the update has lasted, or 0.
     #[serde(default)]
     pub pending_read_ms: u64,
+    /// It still has the view of the poll's `known_serial`, so the leader may answer `Pending` instead of repeating its targets.
+    #[serde(default)]
+    pub is_view_cached: bool,
 }

@@ -6,6 +6,7 @@ mod speed;
 mod verification;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::ops::{Index, IndexMut, RangeInclusive};
 
 pub(super) use self::liveness::{OVERLOAD_TIMEOUT_MS, PARTITION_TIMEOUT_MS};
@@ -38,6 +39,8 @@ pub(super) enum Liveness {
 #[derive(Default)]
 pub(super) struct Aggregator {
     pub spec: NodeSpec,
+    /// Of the name and the public address in `spec`.
+    pub endpoint_hash: u64,
     pub holder: Option<Holder>,
     pub is_draining: bool,
     pub is_removed: bool,
@@ -199,6 +202,11 @@ pub(super) struct SumCopy {
     pub byte_count: u64,
 }
 
+/// Returns the same value on every coordinator.
+pub(super) fn compute_hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
 /// Returns the range that holds every slice of `name`.
 pub(super) fn get_key_range(name: SumName) -> RangeInclusive<SumKey> {
     SumKey { name, slice: SliceIndex(0) }..=SumKey { name, slice: SliceIndex(u32::MAX) }
@@ -299,7 +307,9 @@ impl Aggregators {
                 self.indexes.insert(node.spec.name.clone(), AggregatorIndex(self.entries.len() - 1));
                 AggregatorIndex(self.entries.len() - 1)
             });
-            self[index].spec = state.apply_gateway(&node.spec);
+            let spec = state.apply_gateway(&node.spec);
+            self[index].endpoint_hash = compute_hash((&spec.name, &spec.public_address));
+            self[index].spec = spec;
             if self[index].is_draining != node.is_draining {
                 self[index].is_draining = node.is_draining;
                 self.mark_sums_changed(index);

@@ -78,17 +78,14 @@ impl Review<'_> {
         wait.add_resend_time_ms(self.get_allowance_ms(wait.site)).saturating_add(self.get_overtime_ms(limit))
     }
 
-    fn compute_lag_ms(&self, limit: TimeLimit, wait: &SiteWait) -> u64 {
-        wait.compute_lag_ms(self.compute_total_ms(limit, wait), self.limits.get_timeout_ms())
-    }
-
     /// Returns whether the site is so far behind that it may be dropped. During the round's outages, it may have been unable to
     /// learn its targets.
     fn is_far_behind(&self, limit: TimeLimit, wait: &SiteWait) -> bool {
         let planned_at_ms = self.round.opened_at_ms.saturating_add(self.round.planned_deadline_ms);
         let outage_ms = self.limits.deadline_at_ms.saturating_sub(planned_at_ms);
-        self.compute_lag_ms(limit, wait) > self.limits.get_timeout_ms().saturating_add(outage_ms)
-            && !wait.is_catching_up(self.compute_total_ms(limit, wait))
+        let (total_ms, timeout_ms) = (self.compute_total_ms(limit, wait), self.limits.get_timeout_ms());
+        wait.compute_lag_ms(total_ms, timeout_ms) > timeout_ms.saturating_add(outage_ms)
+            && !wait.is_catching_up(total_ms)
     }
 
     /// Returns whether `sites` and those that the deadline has already dropped are few enough to be dropped early.
@@ -127,7 +124,10 @@ impl Review<'_> {
 
     fn check_overtime(&self, site: SiteId) -> Option<DropCause> {
         let limit = TimeLimit::Overtime;
-        let observation = self.get_observations(site).iter().find(|other| self.has_expired(limit, other.wait))?;
+        let mut observations = self.get_observations(site).iter();
+        let min_wait_ms = self.round.get_max_overtime_ms();
+        let observation =
+            observations.find(|other| other.wait.wait_ms >= min_wait_ms && self.has_expired(limit, other.wait))?;
         let (overtime_ms, rates) = (self.round.get_max_overtime_ms(), self.describe_rates(limit, observation));
         Some((ErrorCode::DroppedOvertime, format!("max_overtime is {overtime_ms} ms and has ended: {rates}")))
     }
@@ -149,15 +149,21 @@ impl Review<'_> {
 
 impl SiteMonitor {
     pub(super) fn record_lagging_sites(&mut self, review: &Review) {
-        for limit in [TimeLimit::Allowance, TimeLimit::Overtime] {
-            let sites = &mut self.lagging_sites.0[limit as usize];
-            for &Observation { aggregator, wait, .. } in review.observations.values().flatten() {
-                if u128::from(review.compute_lag_ms(limit, wait)) > REPLY_TIMEOUT.as_millis() {
-                    sites.entry(wait.site).or_default().grow_and_insert(aggregator.0);
-                } else if let Some(indexes) = sites.get_mut(&wait.site).filter(|indexes| indexes.contains(aggregator.0))
-                {
-                    indexes.remove(aggregator.0);
+        for (&site, observations) in &review.observations {
+            let allowance_ms = review.get_allowance_ms(site);
+            for limit in [TimeLimit::Allowance, TimeLimit::Overtime] {
+                let sites = &mut self.lagging_sites.0[limit as usize];
+                let mut indexes = sites.remove(&site).unwrap_or_default();
+                for &Observation { aggregator, wait, .. } in observations {
+                    let total_ms = wait.add_resend_time_ms(allowance_ms).saturating_add(review.get_overtime_ms(limit));
+                    let lag_ms = wait.compute_lag_ms(total_ms, review.limits.get_timeout_ms());
+                    if u128::from(lag_ms) > REPLY_TIMEOUT.as_millis() {
+                        indexes.grow_and_insert(aggregator.0);
+                    } else if indexes.contains(aggregator.0) {
+                        indexes.remove(aggregator.0);
+                    }
                 }
+                sites.extend((!indexes.is_clear()).then_some((site, indexes)));
             }
         }
     }
@@ -190,7 +196,7 @@ impl SiteMonitor {
     /// Returns the sites to drop before their overtime ends.
     fn collect_slow_sites(&self, review: &Review, limit: TimeLimit) -> BTreeMap<SiteId, DropCause> {
         let find_candidate = |(site, observations): (&SiteId, &'_ Vec<Observation>)| {
-            let record = self.records.get(site)?;
+            let record = self.records.get(site).filter(|_| self.lagging_sites.0[limit as usize].contains_key(site))?;
             let mut far_behind =
                 observations.iter().filter(|observation| review.is_far_behind(limit, observation.wait));
             let first = far_behind.next()?;

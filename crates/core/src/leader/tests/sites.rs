@@ -533,6 +533,17 @@ fn keep_site_view_across_a_change_of_leader() {
     assert_eq!(harness.handle_request(&get_site_identity(100), &request, true), Step::Wait(Topic::Site(SiteId(100))));
 }
 
+#[test]
+fn repeat_an_unchanged_view_only_for_a_site_that_has_not_cached_it() {
+    let mut harness = start_harness();
+    let (round, view) = (harness.fixture.state.last_round, harness.poll_site(1, SiteReport::default()));
+    let cases = [(view.serial, true, Response::Pending), (view.serial, false, Response::Site(view.clone()))];
+    for (known_serial, is_view_cached, expected) in cases.into_iter().chain([(2, true, Response::Site(view))]) {
+        let report = SiteReport { is_view_cached, ..SiteReport::default() };
+        assert_eq!(harness.call(&get_site_identity(1), Request::PollSite { round, known_serial, report }), expected);
+    }
+}
+
 /// Each of 40 sites misses 2 of 8 aggregators, other ones every 5 s if `is_changing`, and sends nothing for 50 s.
 fn run_with_many_path_failures(is_changing: bool) -> Harness {
     let mut harness = Harness::new(40, 8, 8);
