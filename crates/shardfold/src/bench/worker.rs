@@ -31,8 +31,9 @@ use super::site_runtimes::{run_site_task, start_runtimes};
 use super::synthetic::UpdateGenerator;
 use crate::output::{CommandResult, print_json};
 
-/// The resolution of `UploadResult::last_byte_at`.
+/// The resolution of `UploadResult::last_byte_at`, for each `SITES_PER_POLL_INTERVAL`. A poll reads the counters of all sites.
 const LAST_BYTE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const SITES_PER_POLL_INTERVAL: usize = 200;
 /// How many sites connect to the coordinators at once.
 const PREPARATION_CONCURRENCY: usize = 64;
 
@@ -191,9 +192,10 @@ async fn upload_updates(sites: &[Arc<SyntheticSite>], round: RoundId, period: Op
         present_sites.map(|(index, site)| run_site_task(index, sites.len(), site.clone().run_round(round, period)));
     let mut uploads = std::pin::pin!(try_join_all(uploads));
     let started_at = SystemTime::now();
+    let poll_interval = LAST_BYTE_POLL_INTERVAL * sites.len().div_ceil(SITES_PER_POLL_INTERVAL) as u32;
     loop {
         let polled_at = SystemTime::now();
-        let outcomes = tokio::time::timeout(LAST_BYTE_POLL_INTERVAL, &mut uploads).await;
+        let outcomes = tokio::time::timeout(poll_interval, &mut uploads).await;
         // The start of the interval, so that the time from the last byte to the commit is never understated.
         let last_byte_at = sites.iter().filter_map(|site| site.record_upload_times(polled_at).last_byte_at).max();
         if let Ok(outcomes) = outcomes {
