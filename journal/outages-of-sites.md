@@ -53,8 +53,21 @@ sites in 269 s, and the median site sent its first byte after 231 s (one run).
 
 In the simulator, a round of 40 s takes 40 to 55 s when 45% of 200 or of 1,800 sites freeze.
 
-**Limits.** Sites that hang while their heartbeats continue are found one site range at a time, and a range in which most hang takes 4 timeouts.
-While a round is open, "most sites" are most of those that have offered.
+**Limit.** While a round is open, "most sites" are most of those that have offered.
+
+## Hung storage
+
+A site whose reads hang keeps its heartbeats and, until it gets credit, its pongs. Such sites were found one site range at a time, in up to 4 timeouts each. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| A shorter timeout for later ranges | Still one wait for each range, and it drops healthy sites that pause |
+| Aggregators request one block of every site | It needs connections beyond the limit, and memory outside the fold's order |
+| The site stops its heartbeats | It would not learn its outcome, and its pongs would prolong the timeout 4 times |
+| Every site tests its storage all the time | A read and a blocking thread for each site in every fault-free round |
+| **Heartbeats carry the age of the oldest pending read. Once an awaited site reports one, all sites are asked for test reads** | A test read that a cache serves hides the hang until a later one misses it |
+
+In the simulator, a round of 40 s takes 46 to 63 s when the storage of 45% of 200 or of 1,800 sites hangs, at a timeout of 30 s. No run on real processes hung many sites' storage.
 
 ## Both holders of the accepted sum
 

@@ -13,3 +13,7 @@
 
 **Cost.** A failure of the cluster's own link after most sites are accepted drops the others after 1.5 timeouts instead of 4. A site of an outage is dropped
 even if it would have returned before its turn.
+
+**Sites whose storage hangs** kept their heartbeats, and were still found one site range at a time. Their heartbeats now carry the age of a pending read, and the leader asks
+for test reads ([outages-of-sites.md](../outages-of-sites.md#hung-storage)). The same scenario and `report_a_hanging_read_before_and_during_the_upload` test that.
+[N440](N440-region-without-aggregators.md) remains.

@@ -15,6 +15,7 @@ use crate::ids::SiteId;
 use crate::protocol::report::SiteWait;
 use crate::site_waits::REPLY_TIMEOUT;
 use crate::units::{format_duration, format_rate};
+use crate::update_kind::UpdateDtype;
 
 /// Sites are dropped early only while at most one in this many offers is behind,
 const OFFERS_PER_EARLY_DROP: usize = 20;
@@ -107,9 +108,13 @@ impl Review<'_> {
             0 => String::new(),
             overtime_ms => format!(" and the overtime of {}", format_milliseconds(overtime_ms)),
         };
+        let narrowing = match self.round.update_rules.dtype {
+            UpdateDtype::F32 => String::new(),
+            dtype => format!(", both before the narrowing to {dtype}"),
+        };
         format!(
-            "its update arrived at {} for {}, as measured by {}, but its allowance of {}{overtime} required {}. The limit may \
-             be the site's, the network's or the cluster's",
+            "its update arrived at {} for {}, as measured by {}, but its allowance of {}{overtime} required {}{narrowing}. \
+             The limit may be the site's, the network's or the cluster's",
             format_mean_rate(upload_bytes * wait.sent_bytes as f64 / wait.get_total_bytes(), wait.wait_ms),
             format_milliseconds(wait.wait_ms),
             self.aggregators[aggregator].spec.name,
