@@ -86,16 +86,14 @@ impl Narrowing {
     /// are not rounded, or the result would not be shorter.
     pub(crate) fn encode_lanes(&self, range: Range<u64>, mask: &LaneMask, packed: &[u8]) -> Option<Vec<u8>> {
         let (mut run_lengths, mut end, mut encoded) = (Vec::new(), 0, Vec::new());
-        let group_length = self.dtype.get_group_bytes() / 4;
         for Span { dtype, byte_count } in self.list_spans(range) {
             if dtype.is_f32() {
                 return None;
             }
             let start = end;
             end += byte_count as u64 / 4;
-            if group_length > 1 {
-                let count_lanes = |first: u64| mask.count_lanes(first..end.min(first + group_length as u64)) as u8;
-                run_lengths.extend((start..end).step_by(group_length).map(count_lanes).filter(|&count| count > 0));
+            if dtype != UpdateDtype::BF16 {
+                mask.append_run_lengths(start..end, &mut run_lengths);
             }
         }
         encode_runs(self.dtype, packed, &run_lengths, &mut encoded);

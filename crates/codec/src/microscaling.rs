@@ -4,6 +4,8 @@
 //! that could underflow is shifted to higher exponents meanwhile, by integer operations. A thread that flushes
 //! subnormal values to zero therefore gets the same bits.
 
+pub(crate) mod runs;
+
 use crate::narrow::{GROUP_LENGTH, MAX_ROUNDED_MAGNITUDE, SIGN_BIT};
 
 /// Float32 values as little-endian bytes.
@@ -51,6 +53,22 @@ fn load_magnitude(value: [u8; 4]) -> i32 {
 #[inline(always)]
 fn load_upper_half(value: [u8; 4]) -> i16 {
     (u32::from_le_bytes(value) >> 16) as i16
+}
+
+/// Puts two codes of 4 bits in each byte, the first in its lower half.
+#[inline(always)]
+fn pack_codes(codes: &[u8], packed: &mut [u8]) {
+    for (byte, &pair) in packed.iter_mut().zip(codes.as_chunks().0) {
+        *byte = (u16::from_le_bytes(pair) >> 4 | u16::from_le_bytes(pair)) as u8;
+    }
+}
+
+/// The upper half of each code has any value.
+#[inline(always)]
+fn unpack_codes(packed: &[u8], codes: &mut [u8]) {
+    for (pair, &byte) in codes.as_chunks_mut().0.iter_mut().zip(packed) {
+        *pair = (u16::from(byte) << 4 & 0xff00 | u16::from(byte)).to_le_bytes();
+    }
 }
 
 #[inline(always)]
@@ -187,11 +205,7 @@ pub(crate) fn encode_groups<const CODE_BYTES: usize>(groups: &[Group], output: &
             *code = element_type.encode_value(bits, unit);
         }
         if CODE_BYTES < GROUP_LENGTH {
-            for (byte, &pair) in
-                packed.as_flattened_mut().iter_mut().zip(codes[..groups.len()].as_flattened().as_chunks().0)
-            {
-                *byte = (u16::from_le_bytes(pair) >> 4 | u16::from_le_bytes(pair)) as u8;
-            }
+            pack_codes(codes[..groups.len()].as_flattened(), packed.as_flattened_mut());
         }
         let packed = if CODE_BYTES < GROUP_LENGTH { packed.as_flattened() } else { codes.as_flattened() };
         for (output, bytes) in output.chunks_exact_mut(1 + CODE_BYTES).zip(packed.chunks_exact(CODE_BYTES)) {
@@ -213,9 +227,7 @@ pub(crate) fn decode_groups<const CODE_BYTES: usize>(encoded: &[u8], groups: &mu
             bytes.copy_from_slice(&encoded[1..]);
         }
         if CODE_BYTES < GROUP_LENGTH {
-            for (pair, &byte) in codes.as_flattened_mut().as_chunks_mut().0.iter_mut().zip(packed.as_flattened()) {
-                *pair = (u16::from(byte) << 4 & 0xff00 | u16::from(byte)).to_le_bytes();
-            }
+            unpack_codes(packed.as_flattened(), codes.as_flattened_mut());
         }
         let codes = if CODE_BYTES < GROUP_LENGTH { codes.as_flattened() } else { packed.as_flattened() };
         let inputs = codes.iter().zip(units.as_flattened());

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::SUMMARY_LANE_BYTES;
 use super::lane::{Float32, Format, LaneSummary};
 use super::mask::{self, LaneMask};
 use super::summarize::{TILE_LANE_COUNT, add_terms, select_word, summarize_terms};
@@ -18,17 +19,25 @@ pub struct MaskedSummary {
     exponents: Vec<u8>,
     word_hash: blake3::Hash,
     /// The lanes that are rebased once an earlier summary's masked lanes have been added.
-    deferred: Vec<(u32, LaneSummary)>,
+    deferred: Option<(LaneMask, SelectedSummaries)>,
 }
 
-/// A lane whose exact total waits for the inputs of a mask.
-struct PendingLane {
-    lane: usize,
-    /// The total before that mask's segment.
-    exact_total: f32,
-    /// The total so far is within `error` of this.
-    estimate: f64,
-    error: f64,
+/// The summaries of the lanes of a mask.
+#[derive(Debug)]
+struct SelectedSummaries {
+    words: Vec<u32>,
+    exponents: Vec<u8>,
+}
+
+impl SelectedSummaries {
+    fn new(mask: &LaneMask, words: &[u32], exponents: &[u8]) -> Self {
+        let lanes = mask.list_lanes();
+        Self { words: gather_lanes(words, &lanes), exponents: gather_lanes(exponents, &lanes) }
+    }
+}
+
+fn gather_lanes<T: Copy>(values: &[T], lanes: &[u32]) -> Vec<T> {
+    lanes.iter().map(|&lane| values[lane as usize]).collect()
 }
 
 /// A site influences the words, so their hash must resist collisions.
@@ -40,37 +49,31 @@ fn hash_words(words: &[u32]) -> blake3::Hash {
 /// mask has. All masks are known at once, so their inputs take one round trip together. The caller then calls
 /// `add_packed_lanes` on the results in order.
 pub fn rebase_summaries(totals: &mut [f32], summaries: &[(&[u32], &[u8], usize)]) -> Vec<MaskedSummary> {
-    let (mut flags, mut is_pending) = (vec![0; totals.len().next_multiple_of(8)], vec![false; totals.len()]);
-    let (mut pending_lanes, mut results) = (Vec::<PendingLane>::new(), Vec::new());
-    for &(words, exponents, input_count) in summaries {
-        let get_summary = |lane: usize| LaneSummary { word: words[lane], exponent: exponents[lane] };
-        rebase_lanes(bytemuck::cast_slice_mut(totals), words, exponents, &mut flags);
-        let mut deferred = Vec::new();
-        for PendingLane { lane, estimate, error, .. } in &mut pending_lanes {
-            let is_exact;
-            (*estimate, *error, is_exact) = get_summary(*lane).rebase_estimate(*estimate, *error, input_count);
-            flags[*lane] = u8::from(!is_exact);
-            deferred.extend(is_exact.then(|| (*lane as u32, get_summary(*lane))));
+    // A lane with an error waits for the inputs of a mask. Its total stays that before the mask's segment.
+    let (mut estimates, mut errors) = (totals.to_vec(), vec![0.0; totals.len()]);
+    let mut flags = [(); 2].map(|()| vec![0; totals.len().next_multiple_of(8)]);
+    let rebase_summary = |&(words, exponents, input_count): &(&[u32], &[u8], usize)| {
+        let [masked, deferred] = &mut flags;
+        rebase_intervals(totals, &mut estimates, &mut errors, (words, exponents, input_count as f32), masked, deferred);
+        let [mask, deferred] = [masked, deferred].map(|flags| LaneMask::from_flags(flags));
+        let (selected, deferred_summaries) =
+            (SelectedSummaries::new(&mask, words, exponents), SelectedSummaries::new(&deferred, words, exponents));
+        MaskedSummary {
+            mask: mask.into(),
+            exponents: selected.exponents,
+            word_hash: hash_words(&selected.words),
+            deferred: (!deferred_summaries.words.is_empty()).then_some((deferred, deferred_summaries)),
         }
-        let mask = Arc::new(LaneMask::from_flags(&flags));
-        let lanes = mask.list_lanes();
-        for lane in lanes.iter().map(|&lane| lane as usize).filter(|_| results.len() + 1 < summaries.len()) {
-            if !std::mem::replace(&mut is_pending[lane], true) {
-                let (estimate, error, _) = get_summary(lane).rebase_estimate(totals[lane].into(), 0.0, input_count);
-                pending_lanes.push(PendingLane { lane, exact_total: totals[lane], estimate, error });
-            }
-        }
-        let (words, exponents): (Vec<u32>, _) =
-            lanes.iter().map(|&lane| (words[lane as usize], exponents[lane as usize])).unzip();
-        results.push(MaskedSummary { mask, exponents, word_hash: hash_words(&words), deferred });
-    }
-    pending_lanes.iter().for_each(|pending| totals[pending.lane] = pending.exact_total);
-    results
+    };
+    summaries.iter().map(rebase_summary).collect()
 }
 
 impl MaskedSummary {
     pub fn count_heap_bytes(&self) -> usize {
-        self.mask.get_byte_count() + self.exponents.len() + size_of_val(&self.deferred[..])
+        let count_bytes = |(mask, summaries): &(LaneMask, SelectedSummaries)| {
+            mask.get_byte_count() + SUMMARY_LANE_BYTES * summaries.words.len()
+        };
+        self.mask.get_byte_count() + self.exponents.len() + self.deferred.as_ref().map_or(0, count_bytes)
     }
 
     /// Adds (packed lanes, weighting) pairs to `totals` in order. Returns whether every weighted value is valid, and
@@ -85,9 +88,11 @@ impl MaskedSummary {
         let inputs: Vec<_> = inputs.iter().map(|(packed, weighting)| (&packed[..], *weighting)).collect();
         let mut new_exponents = [0; TILE_LANE_COUNT];
         let (mut words, mut lane_offset, mut byte_offset, mut is_valid) = (vec![0; self.exponents.len()], 0, 0, true);
-        for &(lane, summary) in &self.deferred {
-            let (bits, is_exact) = summary.rebase::<Float32>(totals[lane as usize].to_bits());
-            (totals[lane as usize], is_valid) = (f32::from_bits(bits), is_valid && is_exact);
+        if let Some((mask, SelectedSummaries { words, exponents })) = &self.deferred {
+            let lanes = mask.list_lanes();
+            let mut values = gather_lanes(totals, &lanes);
+            is_valid = rebase_lanes(bytemuck::cast_slice_mut(&mut values), words, exponents);
+            values.iter().zip(&lanes).for_each(|(value, &lane)| totals[lane as usize] = *value);
         }
         self.mask.visit_runs(geometry, lanes, |run, selected| {
             if run.lane_type == LaneType::Byte {
@@ -122,10 +127,45 @@ impl MaskedSummary {
     }
 }
 
+/// Returns whether every lane is rebased exactly.
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
-fn rebase_lanes(totals: &mut [u32], words: &[u32], exponents: &[u8], flags: &mut [u8]) {
-    for (((total, &word), &exponent), flag) in totals.iter_mut().zip(words).zip(exponents).zip(flags) {
+fn rebase_lanes(totals: &mut [u32], words: &[u32], exponents: &[u8]) -> bool {
+    let mut are_exact = true;
+    for ((total, &word), &exponent) in totals.iter_mut().zip(words).zip(exponents) {
         let (rebased, is_exact) = LaneSummary { word, exponent }.rebase::<Float32>(*total);
-        (*total, *flag) = (if is_exact { rebased } else { *total }, u8::from(!is_exact));
+        (*total, are_exact) = (rebased, are_exact & is_exact);
+    }
+    are_exact
+}
+
+/// Rebases the lanes without an error where that is exact, and advances the estimates of the others. Flags the lanes
+/// that need their inputs, and those that can be rebased once their total is known.
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
+fn rebase_intervals(
+    totals: &mut [f32],
+    estimates: &mut [f32],
+    errors: &mut [f32],
+    summary: (&[u32], &[u8], f32),
+    masked_flags: &mut [u8],
+    deferred_flags: &mut [u8],
+) {
+    let ((words, exponents, term_count), count) = (summary, totals.len());
+    let (estimates, errors, words, exponents) = (&mut estimates[..count], &mut errors[..count], &words[..count], &exponents[..count]);
+    let (masked_flags, deferred_flags) = (&mut masked_flags[..count], &mut deferred_flags[..count]);
+    for lane in 0..count {
+        let summary = LaneSummary { word: words[lane], exponent: exponents[lane] };
+        let (total, estimate, error) = (totals[lane], estimates[lane], errors[lane]);
+        let is_changed = u32::from(summary.exponent) != Float32::UNCHANGED_EXPONENT;
+        let (is_exact, is_pending) = (summary.can_rebase_estimate(estimate, error), error != 0.0);
+        let rebased = f32::from_bits(summary.rebase::<Float32>(total.to_bits()).0);
+        let (next_estimate, next_error) = summary.advance_estimate(estimate, error, term_count);
+        let (is_rebased, is_advanced) = (is_changed & is_exact & !is_pending, is_changed & (is_pending | !is_exact));
+        let total = if is_rebased { rebased } else { total };
+        let estimate = if is_pending { estimate } else { total };
+        totals[lane] = total;
+        estimates[lane] = if is_advanced { next_estimate } else { estimate };
+        errors[lane] = if is_advanced { next_error } else { error };
+        masked_flags[lane] = u8::from(is_changed & !is_exact);
+        deferred_flags[lane] = u8::from(is_changed & is_exact & is_pending);
     }
 }

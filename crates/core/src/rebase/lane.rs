@@ -97,27 +97,24 @@ impl Trajectory {
 }
 
 impl LaneSummary {
-    /// Returns `rebase`'s result for a float32 upstream that is within `error` of `estimate`, with its error, and whether
-    /// every such upstream is rebased exactly.
-    pub fn rebase_estimate(self, estimate: f64, error: f64, term_count: usize) -> (f64, f64, bool) {
-        let ends = [(estimate - error) as f32, (estimate + error) as f32];
-        let is_exact = ends[0].is_sign_negative() == ends[1].is_sign_negative()
-            && ends.iter().all(|end| self.rebase::<Float32>(end.to_bits()).1);
-        let binade = f64::from(f32::from_bits(u32::from(self.exponent) << Float32::FRACTION_BITS));
-        let epsilon = f64::from(f32::EPSILON);
-        match u32::from(self.exponent) {
-            Float32::UNCHANGED_EXPONENT => (estimate, error, true),
-            UNUSABLE_EXPONENT => (estimate, f64::INFINITY, false),
-            // No partial sum of the terms exceeds `binade`. The summary and the true sum each round every term once.
-            _ => {
-                let rounding = term_count as f64 * epsilon * (estimate.abs() + error + 2.0 * binade);
-                (
-                    estimate + f64::from(self.word as i32 >> INCREMENT_SHIFT) * binade * epsilon,
-                    error + rounding,
-                    is_exact,
-                )
-            }
-        }
+    /// Returns whether every float32 upstream within `error` of `estimate` is rebased exactly.
+    #[inline(always)]
+    pub fn can_rebase_estimate(self, estimate: f32, error: f32) -> bool {
+        let (low, high) = ((estimate - error).to_bits(), (estimate + error).to_bits());
+        let has_one_sign = (low ^ high) & Float32::SIGN_MASK == 0;
+        has_one_sign & self.rebase::<Float32>(low).1 & self.rebase::<Float32>(high).1
+    }
+
+    /// Returns the estimate of the sum after `term_count` terms, not all zero, and its error, which is positive.
+    #[inline(always)]
+    pub fn advance_estimate(self, estimate: f32, error: f32, term_count: f32) -> (f32, f32) {
+        let binade = f32::from_bits(u32::from(self.exponent) << Float32::FRACTION_BITS);
+        // No partial sum of the terms exceeds `binade`. The summary and the true sum each round every term once, and
+        // this function rounds twice more.
+        let rounding = (term_count + 2.0) * f32::EPSILON * (estimate.abs() + error + 2.0 * binade);
+        let increment = (self.word as i32 >> INCREMENT_SHIFT) as f32 * f32::EPSILON * binade;
+        let is_unusable = u32::from(self.exponent) == UNUSABLE_EXPONENT;
+        (estimate + increment, if is_unusable { f32::INFINITY } else { error + rounding })
     }
 
     /// Returns the sum of `upstream`, which is not -0.0, and the terms, with whether that sum is the sequential one.

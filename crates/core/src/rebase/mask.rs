@@ -26,7 +26,12 @@ impl LaneMask {
     /// Returns the bits of the lanes from `64 * index` on.
     #[inline(always)]
     fn get_word(&self, index: usize) -> u64 {
-        let bytes = self.0.get(8 * index..).unwrap_or_default();
+        self.load_bits(8 * index)
+    }
+
+    #[inline(always)]
+    fn load_bits(&self, byte_offset: usize) -> u64 {
+        let bytes = self.0.get(byte_offset..).unwrap_or_default();
         match bytes.first_chunk() {
             Some(bytes) => u64::from_le_bytes(*bytes),
             None => bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
@@ -50,6 +55,11 @@ impl LaneMask {
     /// Returns how many of `lanes`, which count from the start of the block, are selected.
     pub fn count_lanes(&self, lanes: Range<u64>) -> usize {
         count_set_bits(self, lanes)
+    }
+
+    /// Appends the count of the selected lanes in each 32 of `lanes` that have any.
+    pub fn append_run_lengths(&self, lanes: Range<u64>, run_lengths: &mut Vec<u8>) {
+        append_run_lengths(self, lanes, run_lengths)
     }
 
     /// Returns the length of `pack_lanes`'s result.
@@ -79,6 +89,19 @@ fn count_set_bits(mask: &LaneMask, lanes: Range<u64>) -> usize {
         count += mask.get_word(index as usize).count_ones();
     }
     (count - count_lower_bits(start)) as usize
+}
+
+#[multiversion::multiversion(targets("x86_64+popcnt+bmi2"))]
+fn append_run_lengths(mask: &LaneMask, lanes: Range<u64>, run_lengths: &mut Vec<u8>) {
+    const GROUP_LENGTH: usize = 32;
+    let (start, end, mut run_count) = (lanes.start as usize, lanes.end as usize, run_lengths.len());
+    run_lengths.resize(run_count + (end - start).div_ceil(GROUP_LENGTH), 0);
+    for first in (start..end).step_by(GROUP_LENGTH) {
+        let bits = mask.load_bits(first / 8) >> (first % 8) & !(u64::MAX << GROUP_LENGTH.min(end - first));
+        run_lengths[run_count] = bits.count_ones() as u8;
+        run_count += usize::from(bits != 0);
+    }
+    run_lengths.truncate(run_count);
 }
 
 /// Writes several entries for each loop iteration, since a loop over a word's set bits ends with a mispredicted branch.
@@ -111,5 +134,9 @@ pub(super) fn get_width(run: &Run) -> usize {
 
 fn append_lanes<const WIDTH: usize>(run: &Run, selected: &[u32], input: &[u8], packed: &mut Vec<u8>) {
     let values = input[run.input_offset as usize..].as_chunks::<WIDTH>().0;
-    packed.extend(selected.iter().flat_map(|&lane| values[lane as usize - run.lane_offset as usize]));
+    let (start, first_lane) = (packed.len(), run.lane_offset as usize);
+    packed.resize(start + WIDTH * selected.len(), 0);
+    for (bytes, &lane) in packed[start..].as_chunks_mut().0.iter_mut().zip(selected) {
+        *bytes = values[(lane as usize).wrapping_sub(first_lane)];
+    }
 }

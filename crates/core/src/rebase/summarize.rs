@@ -7,8 +7,8 @@ use crate::arithmetic::{InvalidLane, Weighting, add_updates};
 use crate::geometry::{Geometry, get_length};
 use crate::pooled_buffer::PooledBuffer;
 
-/// The terms of this many lanes of every input stay in the L2 cache.
-pub(super) const TILE_LANE_COUNT: usize = 1024;
+/// The terms of this many lanes of every input stay in the L2 cache. With a power of two, they would share the L1 cache's sets.
+pub(super) const TILE_LANE_COUNT: usize = 33 * REGISTER_LANE_COUNT;
 /// The trajectories of this many lanes stay in vector registers.
 const REGISTER_LANE_COUNT: usize = 32;
 
