@@ -4,16 +4,16 @@
 //! that could underflow is shifted to higher exponents meanwhile, by integer operations. A thread that flushes
 //! subnormal values to zero therefore gets the same bits.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+mod portable;
 pub(crate) mod runs;
 
-use crate::narrow::{GROUP_LENGTH, MAX_ROUNDED_MAGNITUDE, SIGN_BIT};
+use crate::narrow::{GROUP_LENGTH, SIGN_BIT};
 
 /// Float32 values as little-endian bytes.
 type Group = [[u8; 4]; GROUP_LENGTH];
-/// The compiler vectorizes a loop over all values of several groups, but not one over a group's bytes.
-type Batch<T> = [[T; GROUP_LENGTH]; BATCH_LENGTH];
 
-const BATCH_LENGTH: usize = 32;
 const MANTISSA_BITS: i32 = 23;
 const BF16_MANTISSA_BITS: i32 = 7;
 const EXPONENT_BIAS: i32 = 127;
@@ -164,80 +164,70 @@ impl ElementType {
     }
 }
 
-#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
-pub(crate) fn round_groups<const CODE_BYTES: usize>(groups: &mut [Group]) {
-    let element_type = get_element_type::<CODE_BYTES>();
-    for group in groups {
-        let max_magnitude = find_max_magnitude(group);
-        let scale_exponent = element_type.choose_scale_exponent(max_magnitude);
-        if scale_exponent < MIN_UNSHIFTED_SCALE_EXPONENT {
-            raise_exponents(group);
-            element_type.round_group(group, scale_exponent + EXPONENT_SHIFT);
-            lower_exponents(group);
-        } else if max_magnitude <= MAX_ROUNDED_MAGNITUDE as i32 {
-            element_type.round_group(group, scale_exponent);
+/// Calls the function in `avx2` or else in `portable`, which give the same values.
+macro_rules! call_kernel {
+    ($function:ident($($argument:expr),*)) => {{
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("f16c") {
+            // SAFETY: the processor has both features.
+            return unsafe { avx2::$function::<CODE_BYTES>($($argument),*) };
         }
-    }
+        portable::$function::<CODE_BYTES>($($argument),*)
+    }};
+}
+
+pub(crate) fn round_groups<const CODE_BYTES: usize>(groups: &mut [Group]) {
+    call_kernel!(round_groups(groups))
 }
 
 /// Writes the scale and the elements of each rounded group. With 4 bits, a byte's lower half is the first.
-#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
 pub(crate) fn encode_groups<const CODE_BYTES: usize>(groups: &[Group], output: &mut [u8]) {
-    let element_type = get_element_type::<CODE_BYTES>();
-    let (mut halves, mut units, mut codes): (Batch<i16>, Batch<i16>, Batch<u8>) = Default::default();
-    let mut packed = [[0; CODE_BYTES]; BATCH_LENGTH];
-    for (groups, output) in groups.chunks(BATCH_LENGTH).zip(output.chunks_mut(BATCH_LENGTH * (1 + CODE_BYTES))) {
-        for (half, &value) in halves.as_flattened_mut().iter_mut().zip(groups.as_flattened()) {
-            *half = load_upper_half(value);
-        }
-        for (index, group) in groups.iter().enumerate() {
-            let scale_exponent = element_type.choose_scale_exponent(find_max_magnitude(group));
-            if scale_exponent < MIN_UNSHIFTED_SCALE_EXPONENT {
-                let mut raised = *group;
-                raise_exponents(&mut raised);
-                halves[index] = raised.map(load_upper_half);
-            }
-            units[index].fill(element_type.compute_unit(scale_exponent));
-            output[index * (1 + CODE_BYTES)] = (scale_exponent - MIN_SCALE_EXPONENT) as u8;
-        }
-        let inputs = halves[..groups.len()].as_flattened().iter().zip(units.as_flattened());
-        for (code, (&bits, &unit)) in codes.as_flattened_mut().iter_mut().zip(inputs) {
-            *code = element_type.encode_value(bits, unit);
-        }
-        if CODE_BYTES < GROUP_LENGTH {
-            pack_codes(codes[..groups.len()].as_flattened(), packed.as_flattened_mut());
-        }
-        let packed = if CODE_BYTES < GROUP_LENGTH { packed.as_flattened() } else { codes.as_flattened() };
-        for (output, bytes) in output.chunks_exact_mut(1 + CODE_BYTES).zip(packed.chunks_exact(CODE_BYTES)) {
-            output[1..].copy_from_slice(bytes);
-        }
-    }
+    call_kernel!(encode_groups(groups, output))
 }
 
-#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
 pub(crate) fn decode_groups<const CODE_BYTES: usize>(encoded: &[u8], groups: &mut [Group]) {
-    let element_type = get_element_type::<CODE_BYTES>();
-    let (mut units, mut codes): (Batch<i16>, Batch<u8>) = Default::default();
-    let mut packed = [[0; CODE_BYTES]; BATCH_LENGTH];
-    let load_scale_exponent = |encoded: &[u8]| i32::from(encoded[0]) + MIN_SCALE_EXPONENT;
-    for (groups, encoded) in groups.chunks_mut(BATCH_LENGTH).zip(encoded.chunks(BATCH_LENGTH * (1 + CODE_BYTES))) {
-        let encoded_groups = encoded.chunks_exact(1 + CODE_BYTES);
-        for ((units, bytes), encoded) in units.iter_mut().zip(&mut packed).zip(encoded_groups.clone()) {
-            units.fill(element_type.compute_unit(load_scale_exponent(encoded)));
-            bytes.copy_from_slice(&encoded[1..]);
-        }
-        if CODE_BYTES < GROUP_LENGTH {
-            unpack_codes(packed.as_flattened(), codes.as_flattened_mut());
-        }
-        let codes = if CODE_BYTES < GROUP_LENGTH { codes.as_flattened() } else { packed.as_flattened() };
-        let inputs = codes.iter().zip(units.as_flattened());
-        for (value, (&code, &unit)) in groups.as_flattened_mut().iter_mut().zip(inputs) {
-            *value = (u32::from(element_type.decode_value(code, unit)) << 16).to_le_bytes();
-        }
-        for (group, encoded) in groups.iter_mut().zip(encoded_groups) {
-            if load_scale_exponent(encoded) < MIN_UNSHIFTED_SCALE_EXPONENT {
-                lower_exponents(group);
+    call_kernel!(decode_groups(encoded, groups))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::narrow::MAX_ROUNDED_MAGNITUDE;
+
+    fn compare_with_portable_kernels<const CODE_BYTES: usize>() {
+        let mut random = StdRng::seed_from_u64(5);
+        let draw_group = |index: u32| -> Group {
+            let (max_exponent, spread) = (index % 256, [1, 4, 24][index as usize % 3]);
+            std::array::from_fn(|_| {
+                let exponent = max_exponent.saturating_sub(random.random_range(0..spread));
+                let mantissa = random.random::<u32>() << random.random_range(0..23) & 0x7f_ffff;
+                let bits = if index.is_multiple_of(101) { 0 } else { exponent << 23 | mantissa };
+                (bits | random.random::<u32>() & SIGN_BIT).to_le_bytes()
+            })
+        };
+        let mut expected: Vec<Group> = (0..6000).map(draw_group).collect();
+        let mut groups = expected.clone();
+        portable::round_groups::<CODE_BYTES>(&mut expected);
+        round_groups::<CODE_BYTES>(&mut groups);
+        assert!(groups == expected);
+        expected.retain(|group| find_max_magnitude(group) <= MAX_ROUNDED_MAGNITUDE as i32);
+        let (mut encoded, mut decoded) = (vec![0; expected.len() * (1 + CODE_BYTES)], expected.clone());
+        for encode in [encode_groups::<CODE_BYTES>, portable::encode_groups::<CODE_BYTES>] {
+            for decode in [decode_groups::<CODE_BYTES>, portable::decode_groups::<CODE_BYTES>] {
+                decoded.fill(Group::default());
+                encode(&expected, &mut encoded);
+                decode(&encoded, &mut decoded);
+                assert!(decoded == expected);
             }
         }
+    }
+
+    #[test]
+    fn get_the_same_values_from_all_kernels() {
+        compare_with_portable_kernels::<32>();
+        compare_with_portable_kernels::<16>();
     }
 }

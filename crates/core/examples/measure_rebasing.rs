@@ -44,14 +44,20 @@ fn rebase_inputs(geometry: &Geometry, upstream: &[f32], inputs: &[(&[u8], Weight
         let encoded = timer.time_stage("2 encode summary", || encode_summary(&mut words, &exponents));
         timer.time_stage("3 decode summary", || decode_summary(&encoded, &mut words, &mut exponents)).unwrap();
         summaries.push((words, exponents));
-        timer.time_stage("0 add, instead", || add_updates(geometry, LANES, &mut expected, inputs, false, None)).unwrap();
+        timer
+            .time_stage("0 add, instead", || add_updates(geometry, LANES, &mut expected, inputs, false, None))
+            .unwrap();
     }
-    let summaries = Vec::from_iter(summaries.iter().map(|(words, exponents)| (&words[..], &exponents[..], SEGMENT_SITE_COUNT)));
+    let summaries =
+        Vec::from_iter(summaries.iter().map(|(words, exponents)| (&words[..], &exponents[..], SEGMENT_SITE_COUNT)));
     let (mut totals, mut masked_count) = (upstream.to_vec(), 0);
     let results = timer.time_stage("4 rebase", || rebase_summaries(&mut totals, &summaries));
     for (masked, inputs) in results.iter().zip(inputs.chunks(SEGMENT_SITE_COUNT)) {
         let resend_lanes = |&(bytes, weighting): &(&[u8], Weighting)| {
-            let (mut packed, mut encoded) = (timer.time_stage("5 pack, on a site", || masked.mask.pack_lanes(geometry, LANES, bytes)), Vec::new());
+            // A site has just read and checked the block.
+            let bytes = &bytes.to_vec();
+            let (mut packed, mut encoded) =
+                (timer.time_stage("5 pack, on a site", || masked.mask.pack_lanes(geometry, LANES, bytes)), Vec::new());
             timer.time_stage("6 encode lanes, on a site", || {
                 let mut run_lengths = Vec::new();
                 masked.mask.append_run_lengths(LANES, &mut run_lengths);
@@ -88,7 +94,8 @@ fn main() {
     for preceding_site_count in [256.0, 1024.0] {
         let upstream: Vec<f32> = common.iter().map(|value| value * 145.0 * preceding_site_count).collect();
         let mut timers: Vec<Timer> = (0..30).map(|_| Timer::default()).collect();
-        let fractions: Vec<_> = timers.iter_mut().map(|timer| rebase_inputs(&geometry, &upstream, &inputs, timer)).collect();
+        let fractions: Vec<_> =
+            timers.iter_mut().map(|timer| rebase_inputs(&geometry, &upstream, &inputs, timer)).collect();
         println!("after {preceding_site_count} sites, {:.2} of the lanes are masked", fractions[0]);
         for stage in timers[0].0.keys() {
             let fastest = timers.iter().map(|timer| timer.0[stage]).min().unwrap();

@@ -1,7 +1,9 @@
 //! The kernels for runs of up to a group's length. Each run loads and stores a whole group's width, so that no branch
 //! depends on its length, and the next run overwrites the surplus.
 
-use super::{MIN_SCALE_EXPONENT, MIN_UNSHIFTED_SCALE_EXPONENT, get_element_type, load_upper_half, pack_codes, unpack_codes};
+use super::{
+    MIN_SCALE_EXPONENT, MIN_UNSHIFTED_SCALE_EXPONENT, get_element_type, load_upper_half, pack_codes, unpack_codes,
+};
 use crate::narrow::GROUP_LENGTH;
 
 pub(crate) const MAX_RUN_COUNT: usize = 128;
@@ -26,11 +28,21 @@ impl RunBuffers {
     /// Returns the scales and the elements, or `None` if a run is too small for a scale without a shift.
     pub fn encode_runs<const CODE_BYTES: usize>(&mut self, lengths: &[u8], values: &[[u8; 4]]) -> Option<[&[u8]; 2]> {
         let is_exact = encode_values::<CODE_BYTES>(self, lengths, values);
-        let codes = if CODE_BYTES < GROUP_LENGTH { &self.packed[..values.len().div_ceil(2)] } else { &self.codes[..values.len()] };
+        let codes = if CODE_BYTES < GROUP_LENGTH {
+            &self.packed[..values.len().div_ceil(2)]
+        } else {
+            &self.codes[..values.len()]
+        };
         is_exact.then_some([&self.scales[..lengths.len()], codes])
     }
 
-    pub fn decode_runs<const CODE_BYTES: usize>(&mut self, lengths: &[u8], scales: &[u8], codes: &[u8], values: &mut [[u8; 4]]) {
+    pub fn decode_runs<const CODE_BYTES: usize>(
+        &mut self,
+        lengths: &[u8],
+        scales: &[u8],
+        codes: &[u8],
+        values: &mut [[u8; 4]],
+    ) {
         decode_values::<CODE_BYTES>(self, lengths, scales, codes, values)
     }
 }
@@ -50,14 +62,18 @@ fn expand_scales<const CODE_BYTES: usize>(lengths: &[u8], scales: &[u8], units: 
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
 fn encode_values<const CODE_BYTES: usize>(buffers: &mut RunBuffers, lengths: &[u8], values: &[[u8; 4]]) -> bool {
-    let (RunBuffers { halves, units, codes, packed, scales }, element_type) = (buffers, get_element_type::<CODE_BYTES>());
+    let (RunBuffers { halves, units, codes, packed, scales }, element_type) =
+        (buffers, get_element_type::<CODE_BYTES>());
     let (mut combined_bits, mut maxima, mut offset) = (0, [0; MAX_RUN_COUNT], 0);
     for (half, &value) in halves.iter_mut().zip(values) {
         (*half, combined_bits) = (load_upper_half(value), combined_bits | u32::from_le_bytes(value));
     }
     for (maximum, &length) in maxima.iter_mut().zip(lengths) {
         let masks = &MAGNITUDE_MASKS.as_flattened()[GROUP_LENGTH - usize::from(length)..][..GROUP_LENGTH];
-        *maximum = halves[offset..][..GROUP_LENGTH].iter().zip(masks).fold(0, |maximum, (half, mask)| i16::max(maximum, half & mask));
+        *maximum = halves[offset..][..GROUP_LENGTH]
+            .iter()
+            .zip(masks)
+            .fold(0, |maximum, (half, mask)| i16::max(maximum, half & mask));
         offset += usize::from(length);
     }
     let mut is_exact = combined_bits as u16 == 0;
@@ -79,7 +95,13 @@ fn encode_values<const CODE_BYTES: usize>(buffers: &mut RunBuffers, lengths: &[u
 }
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
-fn decode_values<const CODE_BYTES: usize>(buffers: &mut RunBuffers, lengths: &[u8], scales: &[u8], codes: &[u8], values: &mut [[u8; 4]]) {
+fn decode_values<const CODE_BYTES: usize>(
+    buffers: &mut RunBuffers,
+    lengths: &[u8],
+    scales: &[u8],
+    codes: &[u8],
+    values: &mut [[u8; 4]],
+) {
     expand_scales::<CODE_BYTES>(lengths, scales, &mut buffers.units);
     if CODE_BYTES < GROUP_LENGTH {
         unpack_codes(codes, &mut buffers.codes);

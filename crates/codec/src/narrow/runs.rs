@@ -22,7 +22,8 @@ pub fn encode_runs(dtype: UpdateDtype, values: &[u8], run_lengths: &[u8], output
     output.reserve(values.len() / 4 + 3 * run_lengths.len() + 8);
     append_header(dtype as u8 | RUNS_FLAG, values.len(), output);
     let (mut buffers, mut remaining) = (RunBuffers::new(), values.as_chunks().0);
-    let encode_batch = if dtype == UpdateDtype::Mxfp8 { RunBuffers::encode_runs::<32> } else { RunBuffers::encode_runs::<16> };
+    let encode_batch =
+        if dtype == UpdateDtype::Mxfp8 { RunBuffers::encode_runs::<32> } else { RunBuffers::encode_runs::<16> };
     for lengths in run_lengths.chunks(MAX_RUN_COUNT) {
         let batch = remaining.split_off(..count_values(lengths)).expect("the runs cover the values");
         let Some(parts) = encode_batch(&mut buffers, lengths, batch) else {

@@ -150,7 +150,8 @@ fn rebase_intervals(
     deferred_flags: &mut [u8],
 ) {
     let ((words, exponents, term_count), count) = (summary, totals.len());
-    let (estimates, errors, words, exponents) = (&mut estimates[..count], &mut errors[..count], &words[..count], &exponents[..count]);
+    let (estimates, errors, words, exponents) =
+        (&mut estimates[..count], &mut errors[..count], &words[..count], &exponents[..count]);
     let (masked_flags, deferred_flags) = (&mut masked_flags[..count], &mut deferred_flags[..count]);
     for lane in 0..count {
         let summary = LaneSummary { word: words[lane], exponent: exponents[lane] };
