@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use shardfold_codec::{Span, UpdateDtype, encode_runs};
+use shardfold_codec::{Span, UpdateDtype, compress_spans, encode_runs, encode_spans};
 use shardfold_core::digest::Digest;
 use shardfold_core::error::Result;
 use shardfold_core::geometry::get_length;
@@ -65,7 +65,7 @@ impl Narrowing {
     }
 
     /// Returns the spans that encode `range`, which consists of whole lanes.
-    pub(crate) fn list_spans(&self, range: Range<u64>) -> Vec<Span> {
+    fn list_spans(&self, range: Range<u64>) -> Vec<Span> {
         let (mut spans, mut offset) = (Vec::new(), range.start);
         let mut append_span = |dtype, end: u64| {
             let byte_count = get_length(&(std::mem::replace(&mut offset, end)..end));
@@ -80,6 +80,25 @@ impl Narrowing {
         }
         append_span(UpdateDtype::F32, range.end);
         spans
+    }
+
+    /// Encodes `bytes`, the block `range`, in `Codec::Narrow`. Returns whether so much of it is rounded that no other codec
+    /// is worth trying.
+    pub(crate) fn encode_block(
+        &self,
+        range: Range<u64>,
+        bytes: &[u8],
+        may_compress: bool,
+        output: &mut Vec<u8>,
+    ) -> bool {
+        let spans = self.list_spans(range);
+        let unrounded_bytes: usize = spans.iter().filter(|span| span.dtype.is_f32()).map(|span| span.byte_count).sum();
+        if may_compress {
+            compress_spans(bytes, spans, output)
+        } else {
+            encode_spans(bytes, spans, output)
+        }
+        4 * unrounded_bytes < bytes.len()
     }
 
     /// Encodes `packed`, the lanes that `mask` selects from the block `range`. Returns `None` if the block has lanes that
@@ -190,7 +209,7 @@ impl RangeSource for NarrowedSource {
 mod tests {
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
-    use shardfold_codec::{Codec, decode_block, encode_spans};
+    use shardfold_codec::{Codec, decode_block};
     use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
     use shardfold_core::layout::{LaneType, TensorSpec};
 

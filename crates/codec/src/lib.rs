@@ -22,7 +22,7 @@ use std::cell::RefCell;
 use serde::{Deserialize, Serialize};
 
 use crate::difference::Difference;
-pub use crate::narrow::{Span, UpdateDtype, encode_runs, encode_spans};
+pub use crate::narrow::{Span, UpdateDtype, compress_spans, encode_runs, encode_spans};
 use crate::trimmed::Trimmed;
 
 /// About this many values of a block choose its codec.
@@ -57,7 +57,8 @@ pub enum Codec {
     Difference(Format),
     /// Float32 values without their trailing zero bits.
     Trimmed,
-    /// The output of `encode_spans` or `encode_runs`. Only a round with a narrow `UpdateDtype` has it, which needs feature version 7.
+    /// The output of `encode_spans`, `compress_spans` or `encode_runs`. Only a round with a narrow `UpdateDtype` has it,
+    /// which needs feature version 7.
     Narrow,
 }
 
@@ -152,7 +153,7 @@ pub fn decode_block(
     remainder.copy_from_slice(take_bytes(&mut encoded, remainder.len())?);
     run_with_scratch(value_bytes, |scratch| match codec {
         Codec::Raw => Ok(()),
-        Codec::Narrow => narrow::decode_spans(&mut encoded, values),
+        Codec::Narrow => narrow::decode_spans(&mut encoded, scratch, values),
         Codec::Planes(format) => planes::decode_values(&mut encoded, format, scratch, values),
         Codec::Difference(format) => {
             let (mantissa_bits, encoded) = (format.get_mantissa_bits(), &mut encoded);

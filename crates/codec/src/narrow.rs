@@ -1,7 +1,8 @@
 //! Rounding float32 values to fewer bits, and `Codec::Narrow`, which holds the rounded values in those bits.
 //!
 //! An encoded block is a sequence of spans. Each has the index of its `UpdateDtype` as a byte, its decoded size as a
-//! `u32`, and its groups, of which the last is padded with zeros. journal/narrow-updates.md has the alternatives.
+//! `u32`, and its groups, of which the last is padded with zeros. They may be entropy-coded.
+//! journal/narrow-updates.md has the alternatives.
 
 mod runs;
 #[cfg(test)]
@@ -14,13 +15,18 @@ use serde::{Deserialize, Serialize};
 use self::runs::decode_runs;
 pub use self::runs::encode_runs;
 use crate::microscaling::{decode_groups, encode_groups, round_groups};
-use crate::{DecodeError, take_bytes};
+use crate::{DecodeError, Format, entropy, planes, run_with_scratch, take_bytes};
 
 /// The values that share a scale. The formats call them a block, which here is the unit of transfer.
 pub(crate) const GROUP_LENGTH: usize = 32;
 const GROUP_BYTES: usize = 4 * GROUP_LENGTH;
 /// In a span's first byte: it has runs instead of groups.
 const RUNS_FLAG: u8 = 0x80;
+/// In a span's first byte: its groups are entropy-coded.
+const COMPRESSED_FLAG: u8 = 0x40;
+/// A shorter span is not compressed. The groups of a longer one take at most half of its decoded size.
+const MIN_COMPRESSED_BYTES: usize = 4096;
+const SPARSITY_SAMPLE_COUNT: usize = 64;
 pub(crate) const SIGN_BIT: u32 = 1 << 31;
 /// The bits of 2^104. A larger value stays as it is, with its group, so that its refusal names it and not an overflow.
 pub(crate) const MAX_ROUNDED_MAGNITUDE: u32 = (127 + 104) << 23;
@@ -102,6 +108,47 @@ impl UpdateDtype {
         encode_groups(&[pad_group(remainder)], &mut output[self.count_encoded_bytes(size_of_val(groups))..]);
     }
 
+    /// Microscaling elements compress by less than a fifth, which does not repay the time, unless many are zero.
+    fn is_compressible(self, groups: &[u8]) -> bool {
+        let magnitude_mask = match self {
+            Self::F32 | Self::BF16 => return self == Self::BF16,
+            Self::Mxfp8 => 0x7f,
+            Self::Mxfp4 => 0x77,
+        };
+        let samples = groups.iter().step_by((groups.len() / SPARSITY_SAMPLE_COUNT) | 1);
+        4 * samples.clone().filter(|&&byte| byte & magnitude_mask == 0).count() > samples.len()
+    }
+
+    /// Replaces the groups from `start` on in `output` by their entropy code, and returns true, if that is shorter.
+    fn compress_groups(self, start: usize, output: &mut Vec<u8>) -> bool {
+        let byte_count = output.len() - start;
+        run_with_scratch(2 * byte_count, |scratch| {
+            let (groups, scratch) = scratch.split_at_mut(byte_count);
+            groups.copy_from_slice(&output[start..]);
+            output.truncate(start);
+            match self {
+                Self::BF16 => planes::encode_values(groups, Format::BF16, scratch, output),
+                _ => entropy::append_stream(groups, output),
+            }
+            let is_shorter = output.len() < start + byte_count;
+            if !is_shorter {
+                output.truncate(start);
+                output.extend_from_slice(groups);
+            }
+            is_shorter
+        })
+    }
+
+    /// `scratch` has the size of `bytes`.
+    fn decode_compressed(self, encoded: &mut &[u8], scratch: &mut [u8], bytes: &mut [u8]) -> Result<(), DecodeError> {
+        let (groups, scratch) = scratch.split_at_mut(self.count_encoded_bytes(bytes.len()));
+        let groups = match self {
+            Self::BF16 => planes::decode_values(encoded, Format::BF16, scratch, groups).map(|()| &*groups),
+            _ => entropy::take_stream(encoded, groups),
+        };
+        groups.map(|groups| self.decode_values(groups, bytes))
+    }
+
     fn decode_values(self, encoded: &[u8], bytes: &mut [u8]) {
         let decode_groups = match self {
             Self::F32 => return bytes.copy_from_slice(encoded),
@@ -160,29 +207,50 @@ fn append_header(tag: u8, byte_count: usize, output: &mut Vec<u8>) {
 
 /// Replaces `output` with `block` in `Codec::Narrow`. `spans` cover the block. Only values that `round_values` has
 /// rounded decode to the same bytes, and so does any part of a group: its own scale can only be finer.
-pub fn encode_spans(mut block: &[u8], spans: impl IntoIterator<Item = Span>, output: &mut Vec<u8>) {
+pub fn encode_spans(block: &[u8], spans: impl IntoIterator<Item = Span>, output: &mut Vec<u8>) {
+    write_spans(block, spans, false, output)
+}
+
+/// Like `encode_spans`, and entropy-codes the spans that gain a quarter or more from it: those of BF16, and sparse ones.
+pub fn compress_spans(block: &[u8], spans: impl IntoIterator<Item = Span>, output: &mut Vec<u8>) {
+    write_spans(block, spans, true, output)
+}
+
+fn write_spans(mut block: &[u8], spans: impl IntoIterator<Item = Span>, may_compress: bool, output: &mut Vec<u8>) {
     output.clear();
     for Span { dtype, byte_count } in spans {
+        let header_offset = output.len();
         append_header(dtype as u8, byte_count, output);
         let start = output.len();
         output.resize(start + dtype.count_encoded_bytes(byte_count), 0);
         dtype.encode_values(block.split_off(..byte_count).expect("the span is in the block"), &mut output[start..]);
+        if may_compress
+            && byte_count >= MIN_COMPRESSED_BYTES
+            && dtype.is_compressible(&output[start..])
+            && dtype.compress_groups(start, output)
+        {
+            output[header_offset] |= COMPRESSED_FLAG;
+        }
     }
     assert!(block.is_empty(), "the spans omit {} bytes of the block", block.len());
 }
 
-pub(crate) fn decode_spans(encoded: &mut &[u8], mut block: &mut [u8]) -> Result<(), DecodeError> {
+/// `scratch` has the size of `block`.
+pub(crate) fn decode_spans(encoded: &mut &[u8], scratch: &mut [u8], mut block: &mut [u8]) -> Result<(), DecodeError> {
     while !block.is_empty() {
         let [tag, size @ ..]: [u8; 5] = take_bytes(encoded, 5)?.try_into().expect("5 bytes were taken");
-        let dtype =
-            *UpdateDtype::ALL.get(usize::from(tag & !RUNS_FLAG)).ok_or(DecodeError("a span has no valid dtype"))?;
+        let flags = tag & (RUNS_FLAG | COMPRESSED_FLAG);
+        let dtype = *UpdateDtype::ALL.get(usize::from(tag ^ flags)).ok_or(DecodeError("a span has no valid dtype"))?;
         let bytes = (block.split_off_mut(..u32::from_le_bytes(size) as usize))
             .filter(|bytes| dtype.is_f32() || bytes.len().is_multiple_of(4))
             .ok_or(DecodeError("a span has no valid size"))?;
-        match tag & RUNS_FLAG {
+        match flags {
             0 => dtype.decode_values(take_bytes(encoded, dtype.count_encoded_bytes(bytes.len()))?, bytes),
-            _ if dtype.get_group_bytes() == GROUP_BYTES => decode_runs(dtype, encoded, bytes)?,
-            _ => return Err(DecodeError("a span has runs and no scales")),
+            COMPRESSED_FLAG if !dtype.is_f32() && bytes.len() >= MIN_COMPRESSED_BYTES => {
+                dtype.decode_compressed(encoded, &mut scratch[..bytes.len()], bytes)?
+            }
+            RUNS_FLAG if dtype.get_group_bytes() == GROUP_BYTES => decode_runs(dtype, encoded, bytes)?,
+            _ => return Err(DecodeError("a span has a form that its dtype or size cannot have")),
         }
     }
     Ok(())

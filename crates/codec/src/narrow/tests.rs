@@ -133,12 +133,45 @@ fn decode_any_selection_of_rounded_values_exactly() {
 }
 
 #[test]
+fn compress_bf16_and_sparse_groups_without_loss() {
+    let (mut random, mut plain, mut encoded) = (StdRng::seed_from_u64(6), Vec::new(), Vec::new());
+    for (dtype, density) in NARROW_DTYPES.into_iter().flat_map(|dtype| [1.0, 0.05].map(|density| (dtype, density))) {
+        let mut draw_value = |_| if random.random_bool(density) { random.random_range(-1e-3..1e-3) } else { 0.0 };
+        let block =
+            [&[1, 2, 3], &round_to_bytes(dtype, &Vec::from_iter((0..20_001).map(&mut draw_value)))[..]].concat();
+        let spans = [Span { dtype: UpdateDtype::F32, byte_count: 3 }, Span { dtype, byte_count: block.len() - 3 }];
+        encode_spans(&block, spans, &mut plain);
+        compress_spans(&block, spans, &mut encoded);
+        let is_compressible = dtype == UpdateDtype::BF16 || density < 1.0;
+        assert_eq!(4 * encoded.len() < 3 * plain.len(), is_compressible, "{dtype}: density={density}");
+        let mut decoded = vec![0xff; block.len()];
+        decode_block(Codec::Narrow, &encoded, None, &mut decoded).unwrap();
+        assert!(decoded == block, "{dtype}: density={density}");
+        // Damage gives an error or other values, and no panic.
+        for _ in 0..300 {
+            let (mut damaged, index) = (encoded.clone(), random.random_range(0..40));
+            damaged[index] = random.random();
+            let _ = decode_block(Codec::Narrow, &damaged, None, &mut decoded);
+        }
+    }
+}
+
+#[test]
 fn refuse_malformed_spans_and_decode_any_codes() {
     let mut random = StdRng::seed_from_u64(3);
     for dtype in NARROW_DTYPES {
         let (mut encoded, mut block) = (Vec::new(), [0; 200]);
         encode_spans(&block, [Span { dtype, byte_count: 200 }], &mut encoded);
-        for (index, byte) in [(0, 4), (0, RUNS_FLAG), (0, RUNS_FLAG | 2), (1, 199), (1, 196), (1, 204), (4, 255)] {
+        for (index, byte) in [
+            (0, 4),
+            (0, COMPRESSED_FLAG | 1),
+            (0, RUNS_FLAG),
+            (0, RUNS_FLAG | 2),
+            (1, 199),
+            (1, 196),
+            (1, 204),
+            (4, 255),
+        ] {
             let mut damaged = encoded.clone();
             damaged[index] = byte;
             assert!(decode_block(Codec::Narrow, &damaged, None, &mut block).is_err(), "{dtype}: index={index}");

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use half::{bf16, f16};
+use half::f16;
 use shardfold_client::{RangeSource, Update};
 use shardfold_core::error::Result;
 use shardfold_core::ids::SiteId;
@@ -95,7 +95,11 @@ impl RangeSource for SyntheticSource {
             self.generator.fill_values(segment_start + lane, values);
             match lane_type {
                 LaneType::F32 => encode_values(values, &mut bytes, f32::to_le_bytes),
-                LaneType::BF16 => encode_values(values, &mut bytes, |value| bf16::from_f32(value).to_le_bytes()),
+                LaneType::BF16 => {
+                    // Unlike the conversion of `half`, this rounding vectorizes.
+                    UpdateDtype::BF16.round_values(bytemuck::cast_slice_mut(values));
+                    encode_values(values, &mut bytes, |value| ((value.to_bits() as i32 >> 16) as i16).to_le_bytes())
+                }
                 LaneType::F16 => encode_values(values, &mut bytes, |value| f16::from_f32(value).to_le_bytes()),
                 LaneType::Byte => encode_values(values, &mut bytes, |value| [u8::from(value > 0.0)]),
             }
