@@ -1,14 +1,14 @@
 # Narrow updates
 
 A float32 period moves 216 TB each way, and the wire's precision was the model's. `--update-dtype` lets sites round their deltas to BF16, MXFP8 or
-MXFP4. [The manual](../docs/narrow-updates.md) has the formats. Narrow results, error feedback, `plan` and the effect on training are not part of this step.
+MXFP4. [The manual](../docs/narrow-updates.md) has the formats. [narrow-results.md](narrow-results.md) has the downloads, and [narrow-costs.md](narrow-costs.md) the later work on CPU time, which replaced the kernels, the runs and the compression below.
 
 ## Where the rounding happens
 
 | Option | Cost | Chosen |
 |---|---|---|
 | A source in the client rounds to float32 values, and a lossless codec sends those in their few bits | Each read rounds again, and aggregators decode to float32 | Yes |
-| New lane types, added straight from the narrow bytes | Slices and blocks must align with groups of 32, or carry scales twice. Geometry, checksums, summaries, masks, the spool and `verify` all change | Not built, so not measured |
+| New lane types, added straight from the narrow bytes | Slices and blocks must align with groups of 32, or carry scales twice. Geometry, checksums, summaries, masks, the spool and `verify` all change | Not built. narrow-costs.md measures its kernel |
 
 With the first, the fold and the digests are unchanged, and an error in the codec drops a site for its checksum instead of changing a result.
 

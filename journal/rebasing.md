@@ -39,10 +39,11 @@ sequences of every length. Seeded float32 tests cover ties, subnormals, signed z
 
 A masked lane's exact total is unknown until its inputs return, so each segment of a pass used to cost a round trip, in which the row held its memory.
 Now such a lane is tracked as an interval. A usable summary's increment differs from the true one by at most one rounding error for each term on either
-side, which `rebase_estimate` bounds; an unusable summary makes the interval infinite. The theorem's condition is an interval of one binade, so if both ends meet it,
+side, which `advance_estimate` bounds; an unusable summary makes the interval infinite. The theorem's condition is an interval of one binade, so if both ends meet it,
 the true total does. That lane's rebase is *deferred* until the earlier inputs are added, and every other tracked lane is masked.
 
 The bound affects only the cost: the deferred rebase checks the theorem's condition again on the exact total, and a failure discards the summary.
+The intervals are float32 arrays over all lanes. [narrow-costs.md](narrow-costs.md) has their cost against a list of the tracked lanes.
 
 ## Design
 

@@ -1,0 +1,58 @@
+# The CPU time of narrow rounds
+
+## Problem
+
+`production-rate --update-size 192MB --seed 9127 --values deltas --result-dtype bf16` on an idle machine of 32 cores, two runs each. The first row has float32 downloads, and is the range of three runs.
+
+| `--update-dtype` | Period, s | Production, min | Target, min | Aggregators' CPU, s | Sites' CPU, s | Sent for each accepted byte |
+|---|---|---|---|---|---|---|
+| `f32` | 107 to 119 | 18.2 | | 681 to 753 | 1,535 to 1,625 | 1.32 |
+| `bf16` | 92.6, 92.9 | 15.1 | 8 | 526, 514 | 1,258, 1,230 | 1.32 |
+| `mxfp8` | 95.9, 97.2 | 15.7 | 6 | 573, 580 | 1,284, 1,330 | 1.34 |
+| `mxfp4` | 83.9, 87.5 | 13.9 | 5 | 501, 507 | 1,166, 1,200 | 1.33 |
+
+MXFP8 was slower than BF16 with half of its bytes. The aggregators used 6.5 to 7.5 of their 8 cores throughout, at 0.8 CPU-seconds for each GB while they added blocks, and 2.2 at the end,
+when they rebased summaries. Deltas mask about a fifth of their lanes, so nearly every Microscaling group has a masked lane.
+
+## Rebasing and masked lanes
+
+Milliseconds for each GB of float32 input, from `measure_rebasing`: 8 segments of MXFP8 deltas with 25% and 9% of their lanes masked, with AVX2 on a busy Xeon. Runs differ by a fifth.
+
+| Stage | Before | After | Change |
+|---|---|---|---|
+| Rebase | 161, 75 | 76, 59 | The lanes that wait for a mask were a list, with intervals in float64 and branches. They are now float32 arrays over all lanes, and deferred lanes take 5 bytes instead of 12 |
+| Decode masked lanes | 201, 216 | 40, 24 | Each run was padded to a group and copied twice, so any mask cost more than a whole block. A batch now has its lengths, scales and elements apart, and the kernel runs over the selected values |
+| Encode them, on a site | 272, 299 | 64, 51 | The same, and one pass over the mask for the runs' lengths |
+| Summarize | 207 | 169 | Tiles of 1,056 lanes, because 16 rows of 4 KiB share the L1 cache's sets. The gain is within the noise. About 95 is the read from memory |
+| Encode and decode the summary | 124 + 63 | The same | Not changed |
+| Add the masked lanes | 98, 45 | The same | Not changed |
+
+Runs whose values are below 2^-100 or so, where exponents must be shifted, now travel as float32.
+
+## Kernels
+
+GB of float32 per second on one core, from `measure_narrowing`. An element's bits are the leading bits of an F16 number, so F16C and one multiplication convert it.
+
+| MXFP8, MXFP4 | Round | Encode | Decode |
+|---|---|---|---|
+| Plain Rust, compiled for AVX2 | 11, 15 | 7.5, 12 | 8.7, 16 |
+| The same for AVX-512 | 20, 20 | 11, 10 | 17, 22 |
+| AVX2 and F16C, on both | 14, 15 | 13, 11 | 30, 27 |
+
+## Compression on top
+
+A site at its rate limit ran the general codec on the widened values, at 2.3 to 4.6 GB/s, and then sent the shorter narrow form. That was the largest item of the sites' profile.
+Now the entropy coder runs on the narrow bytes: always for BF16, where it gives the same 0.33 at twice the rate, and for Microscaling only if a quarter of a sample is zero.
+Normal values have 6.5 bits of entropy in an E4M3 element and 3.8 in an E2M1 one, so coding dense groups would save 19% and 5%.
+
+## Adding straight from the narrow bytes
+
+GB of float32 per second for storing 512 MiB of blocks and adding them later, on one core, without the checksum, which both need.
+
+| | `bf16` | `mxfp8` | `mxfp4` |
+|---|---|---|---|
+| Decode into the pool, and add four blocks at a time | 2.8 | 2.7 | 2.6 |
+| The same with non-temporal stores | 3.7 | 3.6 | 3.5 |
+| Keep the narrow bytes, and decode each block into the cache to add it | 4.1 | 6.4 | 9.4 |
+
+Against non-temporal stores, that saves 0.03, 0.12 and 0.18 CPU-seconds for each GB.
