@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::time::Instant;
 
-use shardfold_codec::{Codec, Format, encode_spans};
+use shardfold_codec::{Codec, Format};
 use shardfold_core::digest::{SliceChecksum, SliceProof, hash_block};
 use shardfold_core::error::Error;
 use shardfold_core::geometry::get_length;
@@ -163,16 +163,19 @@ impl<'a> PayloadSender<'a> {
             let format = longest_run.map_or(Format::F32, |run| run.lane_type.get_codec_format());
             encoded.clear();
             let (started_at, wait) = (Instant::now(), self.session.begin_local_wait());
+            let is_mostly_narrow = narrowing.is_some_and(|narrowing| {
+                narrowing.encode_block(range.clone(), bytes, encoder.is_some(), &mut narrowed)
+            });
             let mut coding = match &mut encoder {
-                Some(encoder) => encoder.encode_block(bytes, range.start, format, &mut encoded).await,
-                None => (Codec::Raw, None),
-            };
-            if let Some(narrowing) = narrowing {
-                encode_spans(bytes, narrowing.list_spans(range), &mut narrowed);
-                if narrowed.len() < if coding.0 == Codec::Raw { bytes.len() } else { encoded.len() } {
-                    std::mem::swap(&mut encoded, &mut narrowed);
-                    coding = (Codec::Narrow, None);
+                Some(encoder) if !is_mostly_narrow => {
+                    encoder.encode_block(bytes, range.start, format, &mut encoded).await
                 }
+                _ => (Codec::Raw, None),
+            };
+            if narrowing.is_some() && narrowed.len() < if coding.0 == Codec::Raw { bytes.len() } else { encoded.len() }
+            {
+                std::mem::swap(&mut encoded, &mut narrowed);
+                coding = (Codec::Narrow, None);
             }
             drop(wait);
             self.link.record_codec_time(started_at.elapsed());
