@@ -56,3 +56,24 @@ GB of float32 per second for storing 512 MiB of blocks and adding them later, on
 | Keep the narrow bytes, and decode each block into the cache to add it | 4.1 | 6.4 | 9.4 |
 
 Against non-temporal stores, that saves 0.03, 0.12 and 0.18 CPU-seconds for each GB.
+It is not built: the fold's jobs would decode inputs tile by tile, and the spool and the memory's accounting would hold blocks of two sizes. Counting a narrow block at its
+own size would gain more than the kernel does, because four times as many blocks could wait for their turn instead of being summarized.
+
+## Where the time went
+
+CPU-seconds in a profile of the MXFP8 period before these changes, with the receiver's and the scheduler's of the same release, on an idle AMD EPYC with AVX2. It took 97.0 s. The
+cores' totals include the benchmark's verification.
+
+| | Changed here | Not changed here |
+|---|---|---|
+| Aggregators, 593 | Decoding 74, masked lanes 20 and a part of 72 in copies and fills, rebase 12 | Kernel 113, addition 39, summaries 30, their coding 43, hashing copy 25, decryption 21 |
+| Sites, 1,352 | Rounding 102, encoding 88, run lengths 31, runs 18, a part of 112 in copies and fills | Kernel 238, BLAKE3 228, block tags 213, the generator 75, AES-GCM 60 |
+
+A period of 6 minutes is 37 s of this run, which leaves about 280 CPU-seconds to the aggregators and 850 to the sites. These changes alone do not get there, and their effect on a
+whole period is not measured by itself. The command is that of the first table, with `--update-dtype mxfp8`.
+
+## Untried
+
+- BLAKE3 and the block tags run on the widened values. On the narrow bytes they would take a quarter of the time, but the digest would differ from that of the same values in float32.
+- A mask takes 4 KiB for each block and site, a quarter of an MXFP4 block. Above a third or so of the lanes, resending the narrow block would cost less than mask and runs.
+- A step on deltas reads and hashes the rounded base, which it does not need.
