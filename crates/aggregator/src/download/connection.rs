@@ -25,7 +25,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
 use super::Downloads;
-use super::object::{Extent, Object, take_run};
+use super::object::{Object, Turn, take_run};
 use super::queue::Slot;
 use super::sender::{CONTENDED_WRITE_TIMEOUT, Sender, reset_full_socket};
 use crate::buffer::{Buffer, PAGE_BYTES};
@@ -203,14 +203,37 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
                 continue;
             };
             // Further chunks that are already built share the turn, its header and its system calls.
-            let (mut extents, mut following) = (vec![extent], run.end..blocks.end.min(run.start + max_run_length));
-            while let Some(extent) = take_run(&mut following, max_run_length).and_then(|run| object.get_extent(&run)) {
-                extents.push(extent);
-                blocks.start = following.start;
+            let (mut turn, max_end) = (Turn::new(run.clone(), extent), run.start + max_run_length);
+            turn.append_blocks(object, blocks.end.min(max_end));
+            blocks.start = turn.blocks.end;
+            let granted_bytes = turn.count_bytes();
+            self.wait_for_turn(writer, granted_bytes).await?;
+            // A reader that has waited has small requests, and several of them have arrived meanwhile.
+            if blocks.is_empty() && !self.downloads.queue.is_memory_scarce() {
+                self.merge_requests(&mut turn, object, (key, compression), max_end.min(count_blocks(slice_bytes)));
             }
-            self.send_encrypted_run(writer, object, run.start..blocks.start, extents).await?;
+            if let added_bytes @ 1.. = turn.count_bytes() - granted_bytes {
+                self.sender.extend_turn(writer.get_socket(), added_bytes)?;
+                self.record_sent_bytes(added_bytes);
+            }
+            self.send_encrypted_run(writer, object, turn).await?;
         }
         Ok(())
+    }
+
+    /// Moves queued requests into `turn` while they continue it up to `max_end`, and are built. None of those can be refused.
+    fn merge_requests(&self, turn: &mut Turn, object: &Object, form: (SumKey, Option<Compression>), max_end: u32) {
+        let mut requests = self.requests.lock();
+        while let Some(Request::Blocks(ReadRequest { key, blocks, compression, is_object_allowed: true })) =
+            requests.front()
+            && (*key, *compression) == form
+            && blocks.start == turn.blocks.end
+            && (blocks.start + 1..=max_end).contains(&blocks.end)
+            && object.is_built(blocks.clone())
+        {
+            turn.append_blocks(object, blocks.end);
+            requests.pop_front();
+        }
     }
 
     /// A difference reveals its reference, so the reader must be allowed to read that too.
@@ -233,11 +256,9 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
         &self,
         writer: &mut FrameWriter,
         object: &Object,
-        run: Range<u32>,
-        extents: Vec<Extent>,
+        Turn { blocks, extents }: Turn,
     ) -> io::Result<()> {
-        self.wait_for_turn(writer, extents.iter().map(Extent::count_bytes).sum()).await?;
-        writer.queue_message(&ReadReply::Object { key: object.spec.key, block_count: run.len() as u32 })?;
+        writer.queue_message(&ReadReply::Object { key: object.spec.key, block_count: blocks.len() as u32 })?;
         timeout(WRITE_TIMEOUT, writer.write_payload_part(&[], true)).await??;
         for extent in extents {
             self.sender.send_extent(writer.get_socket(), object, extent).await?;
@@ -298,10 +319,14 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
 
     async fn wait_for_turn(&self, writer: &mut FrameWriter, byte_count: u64) -> io::Result<()> {
         self.sender.wait_for_space(writer.get_socket(), byte_count).await?;
-        self.link.lock().record_sent_bytes(byte_count);
         run_with_heartbeat(writer, self.sender.slot.wait_for_grant(byte_count)).await?;
-        self.downloads.reader_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        self.record_sent_bytes(byte_count);
         Ok(())
+    }
+
+    fn record_sent_bytes(&self, byte_count: u64) {
+        self.link.lock().record_sent_bytes(byte_count);
+        self.downloads.reader_bytes.fetch_add(byte_count, Ordering::Relaxed);
     }
 
     async fn finish_block(&self, writer: &mut FrameWriter) -> io::Result<()> {

@@ -92,6 +92,34 @@ impl Extent {
     }
 }
 
+/// Consecutive blocks of an object that are sent with one grant.
+pub(super) struct Turn {
+    pub blocks: Range<u32>,
+    pub extents: Vec<Extent>,
+}
+
+impl Turn {
+    pub fn new(blocks: Range<u32>, extent: Extent) -> Self {
+        Self { blocks, extents: vec![extent] }
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        self.extents.iter().map(Extent::count_bytes).sum()
+    }
+
+    /// Appends the following blocks up to `end`, or up to the first chunk that is not built.
+    pub fn append_blocks(&mut self, object: &Object, end: u32) {
+        let mut following = self.blocks.end..end;
+        while let Some(extent) = take_run(&mut following, CHUNK_BLOCK_COUNT).and_then(|run| object.get_extent(&run)) {
+            match self.extents.last_mut() {
+                Some(last) if last.range.end == extent.range.start => last.range.end = extent.range.end,
+                _ => self.extents.push(extent),
+            }
+            self.blocks.end = following.start;
+        }
+    }
+}
+
 pub(super) fn count_index_bytes(slice_bytes: u64) -> u64 {
     slice_bytes.div_ceil(CHUNK_BYTES as u64) * size_of::<Chunk>() as u64
 }
@@ -126,6 +154,10 @@ impl Object {
         let block_offsets = &block_offsets[(run.start % CHUNK_BLOCK_COUNT) as usize..];
         let [start, end] = [0, run.len()].map(|index| offset + u64::from(block_offsets[index]));
         Some(Extent { file: self.file.get()?.clone(), range: start..end })
+    }
+
+    pub fn is_built(&self, mut blocks: Range<u32>) -> bool {
+        std::iter::from_fn(|| take_run(&mut blocks, CHUNK_BLOCK_COUNT)).all(|run| self.get_extent(&run).is_some())
     }
 
     /// Never waits. Only a chunk's second reader has it built, because one reader would not repay the disk write.

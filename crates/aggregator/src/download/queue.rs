@@ -55,6 +55,8 @@ struct State {
     waiters: BTreeMap<(Priority, u64), (u64, oneshot::Sender<()>)>,
     used_bytes: u64,
     granted_bytes: u64,
+    /// What grants were extended by, and the egress limit has yet to count.
+    unpaced_bytes: u64,
     /// The highest bytes per second that lasted for two samples.
     peak_rate: f64,
     is_round_live: bool,
@@ -201,9 +203,13 @@ impl SendQueue {
         }
     }
 
+    /// Returns the bytes that the egress limit must count before the next grant.
     fn grant_first_waiter(&self) -> Option<u64> {
-        let mut state = Some(self.state.lock()).filter(|state| state.can_grant())?;
-        let (_, (byte_count, sender)) = state.waiters.pop_first()?;
+        let mut state = self.state.lock();
+        if state.unpaced_bytes > 0 {
+            return Some(std::mem::take(&mut state.unpaced_bytes));
+        }
+        let (_, (byte_count, sender)) = state.can_grant().then(|| state.waiters.pop_first())??;
         state.record_grant(byte_count);
         // A connection that is closing releases the grant with its slot.
         let _ = sender.send(());
@@ -272,6 +278,18 @@ impl Slot<'_> {
         grant.await.expect("only a grant or the slot itself removes a waiter");
     }
 
+    /// Adds `byte_count` to the current grant, and returns its new size. Later grants wait for that too.
+    pub fn extend_grant(&self, byte_count: u64) -> u64 {
+        let (mut slot, mut state) = (self.state.lock(), self.queue.state.lock());
+        state.record_grant(byte_count);
+        if self.queue.egress.get_rate().is_some() {
+            state.unpaced_bytes += byte_count;
+            self.queue.dispatch_signal.notify_one();
+        }
+        slot.grant_bytes += byte_count;
+        slot.grant_bytes
+    }
+
     /// Moves the charge for the granted bytes to the socket, which now holds `socket_bytes`.
     pub fn finish_grant(&self, socket_bytes: u64) {
         let mut slot = self.state.lock();
@@ -336,6 +354,19 @@ mod tests {
             third_grant.await;
             assert!(second_grant.now_or_never().is_none());
             assert_eq!(queue.get_used_bytes(), 3 * CONNECTION_BYTES + 110);
+        }
+        assert_eq!(queue.get_used_bytes(), 0);
+    }
+
+    #[tokio::test]
+    async fn charge_an_extended_grant_to_the_pool_and_the_egress_limit() {
+        let (started_at, queue) = (Instant::now(), SendQueue::start(1 << 20, RateLimiter::new(Some(100_000))));
+        {
+            let [first, second] = [1, 2].map(|position| add_connection(&queue, position).unwrap());
+            first.wait_for_grant(100).await;
+            assert_eq!((first.extend_grant(20_000), queue.get_used_bytes()), (20_100, 20_100));
+            second.wait_for_grant(100).await;
+            assert!(started_at.elapsed() >= Duration::from_millis(200));
         }
         assert_eq!(queue.get_used_bytes(), 0);
     }

@@ -53,6 +53,11 @@ fn try_send_file(socket: impl AsFd, file: &File, range: Range<u64>) -> io::Resul
     }
 }
 
+/// Lets the socket take a turn of `byte_count` at once.
+fn admit_bytes(socket: &TcpStream, byte_count: u64) -> io::Result<()> {
+    SockRef::from(socket).set_tcp_notsent_lowat(2 * (byte_count as u32 + MIN_UNSENT_BYTES))
+}
+
 impl<'a> Sender<'a> {
     pub fn new(downloads: &'a Downloads, slot: Slot<'a>) -> Self {
         Self { downloads, slot, poll_at: watch::Sender::new(None) }
@@ -65,7 +70,12 @@ impl<'a> Sender<'a> {
         // The kernel reports space below half of the limit.
         SockRef::from(socket).set_tcp_notsent_lowat(2 * unsent_bytes.max(MIN_UNSENT_BYTES))?;
         timeout(WRITE_TIMEOUT, wait_until_writable(socket)).await??;
-        SockRef::from(socket).set_tcp_notsent_lowat(2 * (byte_count as u32 + MIN_UNSENT_BYTES))
+        admit_bytes(socket, byte_count)
+    }
+
+    /// Adds `byte_count` to the turn that has just been granted.
+    pub fn extend_turn(&self, socket: &TcpStream, byte_count: u64) -> io::Result<()> {
+        admit_bytes(socket, self.slot.extend_grant(byte_count))
     }
 
     /// Passes `extent` to the socket without a copy. An object that cannot be read is dropped.
