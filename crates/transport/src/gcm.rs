@@ -84,6 +84,25 @@ impl GcmKey {
         .ok_or(Error::EncryptError)
     }
 
+    /// Encrypts or decrypts `bytes` without authentication. This is AES-CTR, for which neither library exposes vector code.
+    pub fn apply_keystream(&self, nonce: [u8; NONCE_LEN], bytes: &mut [u8]) -> Result<(), Error> {
+        match &self.0 {
+            LibraryKey::AwsLc(key) => key
+                .seal_in_place_separate_tag(aws_lc::Nonce::assume_unique_for_key(nonce), aws_lc::Aad::empty(), bytes)
+                .ok()
+                .map(drop),
+            LibraryKey::Ring(key) => key
+                .seal_in_place_separate_tag(
+                    ring_aead::Nonce::assume_unique_for_key(nonce),
+                    ring_aead::Aad::empty(),
+                    bytes,
+                )
+                .ok()
+                .map(drop),
+        }
+        .ok_or(Error::EncryptError)
+    }
+
     /// `sealed` is the ciphertext and the tag. Returns its prefix that now holds the plaintext.
     pub fn decrypt_in_place<'a>(
         &self,

@@ -7,8 +7,8 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipherKey};
 use shardfold_core::fold::BlockBuffer;
+use shardfold_transport::GcmKey;
 
 use crate::buffer::{Block, Buffer, PAGE_BYTES};
 use crate::store::{DataDirectory, WorkFile, read_pages};
@@ -26,7 +26,7 @@ pub struct LogFiles {
 /// Its functions block.
 pub struct LogFile {
     file: Arc<WorkFile>,
-    key: EncryptingKey,
+    key: GcmKey,
     /// The size that `file` had as a spare.
     reused_bytes: u64,
     written_bytes: AtomicU64,
@@ -45,10 +45,9 @@ impl LogFiles {
     /// Creates the file at its first use, with a new key.
     pub fn open_file(&mut self, directory: &Arc<DataDirectory>, index: u32) -> Arc<LogFile> {
         let create_file = || {
-            let key = UnboundCipherKey::new(&AES_128, &rand::random::<[u8; 16]>()).and_then(EncryptingKey::ctr);
             let file = self.spare_files.pop().unwrap_or_else(|| WorkFile::new(directory, "spool-log").into());
             Arc::new(LogFile {
-                key: key.expect("the key has 16 bytes"),
+                key: GcmKey::new(&rand::random::<[u8; 16]>()),
                 reused_bytes: file.get_used_bytes(),
                 written_bytes: AtomicU64::new(0),
                 total_written_bytes: self.written_bytes.clone(),
@@ -80,10 +79,10 @@ impl Drop for LogFile {
 }
 
 impl LogFile {
-    /// AES-CTR with the offset as the counter. An offset is written once with each key, so no counter is used twice.
+    /// The nonce is the buffer's offset. An offset is written once with each key, so no nonce is used twice.
     fn apply_keystream(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        let counter = EncryptionContext::Iv128(u128::from(offset).to_be_bytes().into());
-        self.key.less_safe_encrypt(bytes, counter).map(drop).map_err(io::Error::other)
+        let nonce = *u128::from(offset).to_le_bytes().first_chunk().expect("a nonce has 12 bytes");
+        self.key.apply_keystream(nonce, bytes).map_err(io::Error::other)
     }
 
     /// `buffers` have their offsets from `offset`, and fit in `staging`.
