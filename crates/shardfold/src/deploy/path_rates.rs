@@ -57,7 +57,9 @@ struct Sample {
 impl Limit {
     pub fn describe_remedy(self) -> &'static str {
         match self.setting {
-            "net.ipv4.tcp_congestion_control" => "packets are lost; unless the link is full, set it to bbr",
+            "net.ipv4.tcp_congestion_control" => {
+                "packets are lost; unless the link is full, set it to bbr, and the qdisc to fq"
+            }
             _ => "raise its third value to twice the rate times the round trip",
         }
     }
