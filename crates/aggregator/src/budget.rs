@@ -200,7 +200,7 @@ impl Budget {
  + HEAP_BYTES
             + HOST_BYTES.load(Ordering::Relaxed)
             + memory_limit / METADATA_DIVISOR
-            + thread_count as u64 * (THREAD_BYTES + 3 * block_bytes as u64) // A decoder's scratch, reference and output.
+            + thread_count as u64 * (THREAD_BYTES + 4 * block_bytes as u64) // A decoder's scratch, reference and two outputs.
             + upload_connection_count * CONNECTION_BYTES
             + handshake_count * ADMISSION_BYTES_PER_HANDSHAKE as u64
             + stripe_count * STRIPE_BYTES

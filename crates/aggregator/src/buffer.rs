@@ -1,11 +1,15 @@
 //! Page-aligned buffers that return to a pool. The callers' budgets bound how many exist.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use shardfold_core::fold::BlockBuffer;
 use shardfold_transport::pages::allocate_pages;
 pub use shardfold_transport::pages::{HUGE_PAGE_BYTES, PAGE_BYTES};
+
+/// Once a pool has handed out this much, a new block has left the processor's caches before it is read.
+const CACHE_BYTES: usize = 16 << 20;
 
 /// Hands out the most recently returned buffer first, which is the most likely to be in cache.
 #[derive(Clone)]
@@ -13,6 +17,7 @@ pub struct BufferPool {
     capacity: usize,
     slab_bytes: usize,
     free: &'static FreeList,
+    allocated_count: Arc<AtomicUsize>,
 }
 
 type FreeList = Mutex<Vec<&'static mut [u8]>>;
@@ -30,7 +35,12 @@ pub struct Block(Arc<Buffer>);
 impl BufferPool {
     /// `capacity` is a power of two of at least one page. The pool grows by `slab_bytes`, or by one buffer if that is more.
     pub fn new(capacity: usize, slab_bytes: usize) -> Self {
-        Self { capacity, slab_bytes: slab_bytes.max(capacity), free: Box::leak(Box::default()) }
+        Self {
+            capacity,
+            slab_bytes: slab_bytes.max(capacity),
+            free: Box::leak(Box::default()),
+            allocated_count: Arc::default(),
+        }
     }
 
     /// The buffer has any content.
@@ -41,8 +51,15 @@ impl BufferPool {
             let huge_byte_count = if self.slab_bytes == HUGE_PAGE_BYTES { HUGE_PAGE_BYTES } else { 0 };
             let slab = Box::leak(Box::new(allocate_pages(self.slab_bytes, huge_byte_count)));
             free.extend(slab.chunks_exact_mut(self.capacity));
+            self.allocated_count.fetch_add(free.len(), Ordering::Relaxed);
         }
         Buffer { pages: free.pop().expect("a slab holds at least one buffer"), length, free: self.free }
+    }
+
+    /// Returns whether the buffers in use are too many for the processor's caches.
+    pub fn exceeds_cache(&self) -> bool {
+        let free = self.free.lock();
+        (self.allocated_count.load(Ordering::Relaxed) - free.len()) * self.capacity > CACHE_BYTES
     }
 
     /// Returns the memory of the free buffers to the kernel, except that of the `kept_count` that are taken next.

@@ -66,7 +66,11 @@ pub struct SliceChecksum(u128);
 
 impl SliceChecksum {
     pub fn from_block(block_index: u32, bytes: &[u8]) -> Self {
-        let hash = twox_hash::XxHash3_128::oneshot(bytes);
+        Self::from_block_hash(block_index, twox_hash::XxHash3_128::oneshot(bytes))
+    }
+
+    /// `hash` is the XXH3-128 of the block.
+    pub fn from_block_hash(block_index: u32, hash: u128) -> Self {
         let mixed = Digest::hash_parts(&[&block_index.to_le_bytes(), &hash.to_le_bytes()]);
         Self(u128::from_le_bytes(*mixed.0.first_chunk().expect("a digest has 32 bytes")))
     }

@@ -112,6 +112,10 @@ impl FrameReader {
         sender
     }
 
+    pub fn is_striped(&self) -> bool {
+        self.input.stripes.is_some()
+    }
+
     /// Returns the socket, for its options.
     pub fn get_socket(&self) -> &tokio::net::TcpStream {
         self.input.stream.get_socket()

@@ -38,8 +38,10 @@ pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES, RequestTagger, is_ha
 pub use frame::{FrameDecoder, FrameReader, FrameWriter};
 pub use gcm::{GcmKey, TAG_BYTES};
 pub use rate_limiter::RateLimiter;
+pub use record::MAX_PLAINTEXT_BYTES;
 pub use socket::{
-    read_round_trip, read_send_memory, read_tcp_info, read_tcp_settings, scale_timeout, wait_until_writable,
+    read_round_trip, read_send_memory, read_tcp_info, read_tcp_settings, scale_timeout, set_receive_threshold,
+    wait_until_writable,
 };
 pub use throttle::ThrottleDetector;
 pub use tls::{Connection, ExpectedPeer, TlsContext, bind_listener};

@@ -80,12 +80,17 @@ pub(crate) fn widen_initial_window(socket: &TcpStream) -> io::Result<()> {
 
 /// A passing low-water mark grows the buffer and, unlike `SO_RCVBUF`, leaves the kernel's tuning on.
 pub(crate) fn grow_receive_buffer(socket: &TcpStream, min_bytes: u32) -> io::Result<()> {
-    for byte_count in [min_bytes, 1] {
-        let (value, length) = ((&raw const byte_count).cast(), size_of_val(&byte_count) as libc::socklen_t);
-        // SAFETY: the kernel reads `length` bytes at `value`.
-        if unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length) } != 0 {
-            return Err(io::Error::last_os_error());
-        }
+    set_receive_threshold(socket, min_bytes)?;
+    set_receive_threshold(socket, 1)
+}
+
+/// The socket becomes readable only with `byte_count` bytes, a full receive window or the end of the stream. A read
+/// still returns fewer. Lowering the threshold reports the bytes that the socket already has.
+pub fn set_receive_threshold(socket: &TcpStream, byte_count: u32) -> io::Result<()> {
+    let (value, length) = ((&raw const byte_count).cast(), size_of_val(&byte_count) as libc::socklen_t);
+    // SAFETY: the kernel reads `length` bytes at `value`.
+    if unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length) } != 0 {
+        return Err(io::Error::last_os_error());
     }
     Ok(())
 }

@@ -11,7 +11,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
-use shardfold_codec::{Codec, decode_block};
 use shardfold_core::fold::RowAddress;
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
@@ -124,25 +123,15 @@ impl<'a> UploadDecoder<'a> {
             .then_some(UploadCommand::SetReference(round))
     }
 
-    /// Returns the `block_bytes` of `row` in a buffer of `pool`. An error must end the connection.
-    pub async fn decode_block(
+    /// Returns the reference's block in a buffer of `pool`, if it has the site's `checksum`. An error must end the connection.
+    pub async fn load_reference(
         &self,
         row: RowAddress,
-        (codec, reference_checksum): (Codec, Option<u64>),
-        encoded: &[u8],
+        checksum: u64,
         block_bytes: usize,
         pool: &BufferPool,
-    ) -> io::Result<Buffer> {
-        let reference = match reference_checksum {
-            Some(checksum) => {
-                let reading = self.read_reference(row, checksum, block_bytes, pool);
-                Some(reading.await.inspect_err(|error| self.record_failure(error))?)
-            }
-            None => None,
-        };
-        let mut block = pool.take_buffer(block_bytes);
-        decode_block(codec, encoded, reference.as_ref().map(|(buffer, _)| buffer.get_bytes()), block.get_bytes_mut())?;
-        Ok(block)
+    ) -> io::Result<(Buffer, Option<OwnedSemaphorePermit>)> {
+        self.read_reference(row, checksum, block_bytes, pool).await.inspect_err(|error| self.record_failure(error))
     }
 
     async fn read_reference(

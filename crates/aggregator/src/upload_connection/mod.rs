@@ -1,18 +1,21 @@
 //! One site's upload connection: sends the fold's credit and hands it the blocks that come back.
 
+mod block_writer;
+#[cfg_attr(not(target_arch = "x86_64"), path = "no_hashing_copy.rs")]
+mod hashing_copy;
+mod read_threshold;
+mod receive;
 mod replies;
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicIsize, AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::fold::RoundFold;
-use shardfold_core::geometry::{Geometry, RoundKind};
+use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::data::{
@@ -23,9 +26,6 @@ use shardfold_transport::{FrameReader, FrameWriter, read_tcp_info, scale_timeout
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, timeout};
 
-use self::replies::{Reply, ReplyParser, build_protocol_error};
-use crate::budget::BATCH_BYTES;
-use crate::buffer::Block;
 use crate::dispatch::{get_round, update_state};
 use crate::node::{Node, State};
 use crate::reply::{WRITE_TIMEOUT, build_overload_error, send_reply};
@@ -48,6 +48,8 @@ struct Upload<'a> {
     connection_id: u64,
     /// The requested payloads that have not begun to arrive.
     credit: AtomicU32,
+    /// The decoded size of the requested blocks that are not complete.
+    requested_bytes: AtomicIsize,
     unanswered_pings: Mutex<VecDeque<Instant>>,
     last_round_trip: Mutex<Duration>,
     decoder: UploadDecoder<'a>,
@@ -79,6 +81,7 @@ pub async fn serve_upload(
         connection_id,
         decoder,
         credit: AtomicU32::new(0),
+        requested_bytes: AtomicIsize::new(0),
         unanswered_pings: Mutex::default(),
         last_round_trip: Mutex::default(),
     };
@@ -90,8 +93,10 @@ pub async fn serve_upload(
     };
     let reader = Mutex::new(reader);
     let result = tokio::select! {
-        result = upload.send_commands(&reader, &mut writer, commands) => result,
-        result = upload.receive_replies(&reader, geometry) => result,
+        // A read's threshold follows the commands that have just been sent.
+        biased;
+        result = upload.send_commands(&reader, &mut writer, commands, &geometry) => result,
+        result = upload.receive_replies(&reader, geometry.clone()) => result,
     };
     update_state(node, |state| {
         if let Some(live) = upload.get_current_round(state) {
@@ -141,6 +146,7 @@ impl Upload<'_> {
         reader: &Mutex<FrameReader>,
         writer: &mut FrameWriter,
         mut commands: mpsc::UnboundedReceiver<UploadCommand>,
+        geometry: &Geometry,
     ) -> io::Result<()> {
         let period = Duration::from_millis(PING_INTERVAL_MS);
         let mut pings = tokio::time::interval_at(tokio::time::Instant::now() + period, period);
@@ -161,8 +167,12 @@ impl Upload<'_> {
             for command in std::iter::once(first).chain(std::iter::from_fn(|| commands.try_recv().ok())) {
                 match command {
                     UploadCommand::Ping => self.unanswered_pings.lock().push_back(Instant::now()),
-                    UploadCommand::Pull { block_count, .. } => {
-                        _ = self.credit.fetch_add(block_count, Ordering::Relaxed)
+                    UploadCommand::Pull { slice, first_block, block_count } => {
+                        let [first, last] = [first_block, first_block + block_count - 1]
+                            .map(|block| geometry.get_block_lanes(slice, block));
+                        let byte_count = get_length(&geometry.get_input_range(first.start..last.end));
+                        self.requested_bytes.fetch_add(byte_count as isize, Ordering::Relaxed);
+                        self.credit.fetch_add(block_count, Ordering::Relaxed);
                     }
                     UploadCommand::PullLanes { .. } => _ = self.credit.fetch_add(1, Ordering::Relaxed),
                     _ => {}
@@ -213,76 +223,6 @@ impl Upload<'_> {
         if striped_count.is_some() && silence >= stall_timeout * 2u32.saturating_pow(stall_count) {
             live.stall_counts.insert(self.site, stall_count + 1);
             return Err(io::Error::new(io::ErrorKind::TimedOut, format!("the stripes have stalled for {silence:?}")));
-        }
-        Ok(())
-    }
-
-    /// Each wake-up reads, checks and folds all that has arrived.
-    async fn receive_replies(&self, reader: &Mutex<FrameReader>, geometry: Arc<Geometry>) -> io::Result<()> {
-        let uploads = &self.node.uploads;
-        let mut parser = ReplyParser::new(geometry, &uploads.block_pool, &self.credit);
-        // The extra bytes are for the messages between the blocks.
-        let max_read_bytes = uploads.get_max_read_bytes().min(BATCH_BYTES + 1024);
-        loop {
-            let (mut replies, mut payload_bytes) = (Vec::new(), 0);
-            let mut parse_bytes =
-                |bytes: &[u8]| parser.parse_bytes(bytes, &mut replies).map(|count| payload_bytes += count);
-            poll_fn(|context| reader.lock().poll_read_bytes(context, max_read_bytes, &mut parse_bytes)).await?;
-            if payload_bytes > 0 {
-                uploads.record_ingress(payload_bytes).await;
-                uploads.wire_bytes.fetch_add(payload_bytes as u64, Ordering::Relaxed);
-                uploads.received_bytes.fetch_add(payload_bytes as u64, Ordering::Relaxed);
-            }
-            for reply in &mut replies {
-                if let Reply::Encoded(row, coding, encoded, block_bytes) = reply {
-                    let decoding = self.decoder.decode_block(
-                        *row,
-                        *coding,
-                        encoded.get_bytes(),
-                        *block_bytes,
-                        &uploads.block_pool,
-                    );
-                    uploads.record_saved_bytes(*block_bytes - encoded.get_bytes().len());
-                    *reply = Reply::from_block(*row, decoding.await?);
-                }
-            }
-            if replies.is_empty() {
-                continue;
-            }
-            let deliver_replies = |live: &mut LiveRound| {
-                if !live.stall_counts.is_empty() && replies.iter().any(|reply| matches!(reply, Reply::Payload(..))) {
-                    live.stall_counts.remove(&self.site);
-                }
-                self.deliver_replies(&mut live.fold, replies)
-            };
-            match update_state(self.node, |state| self.get_current_round(state).map(deliver_replies)) {
-                Some(result) => result?,
-                // The connection is no longer current. `send_commands` delivers the reason and ends it.
-                None => return std::future::pending().await,
-            }
-        }
-    }
-
-    fn deliver_replies(&self, fold: &mut RoundFold<Block>, replies: Vec<Reply>) -> io::Result<()> {
-        let now = self.node.uploads.get_time();
-        for reply in replies {
-            match reply {
-                Reply::Payload(row, payload) => {
-                    if !fold.handle_payload(self.site, row, payload, now) {
-                        return Err(build_protocol_error(format!("this payload of {row:?} was not requested next")));
-                    }
-                }
-                Reply::Proof(slice, proof) => fold.handle_proof(self.site, slice, &proof),
-                Reply::ContentHashes(part) => fold.handle_content_hashes(self.site, &part),
-                Reply::Pong => {
-                    let sent_at = self.unanswered_pings.lock().pop_front();
-                    let sent_at = sent_at.ok_or_else(|| build_protocol_error("a pong answers no ping".into()))?;
-                    let round_trip = sent_at.elapsed();
-                    *self.last_round_trip.lock() = round_trip;
-                    fold.handle_round_trip(self.site, round_trip);
-                }
-                Reply::Encoded(..) => unreachable!("the caller has decoded it"),
-            }
         }
         Ok(())
     }

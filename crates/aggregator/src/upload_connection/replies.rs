@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use shardfold_codec::{Codec, decode_block};
-use shardfold_core::digest::{ContentHashes, SliceChecksum, SliceProof};
+use shardfold_core::digest::{ContentHashes, SliceProof};
 use shardfold_core::fold::{BlockDigests, Payload, RowAddress};
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::data::UploadReply;
 use shardfold_transport::FrameDecoder;
 
+use super::block_writer::BlockWriter;
 use crate::buffer::{Block, Buffer, BufferPool};
 use crate::reply::MAX_MESSAGE_BYTES;
 
@@ -26,13 +27,13 @@ pub enum Reply {
 }
 
 enum PartialPayload {
-    /// The buffer is taken with the block's first byte.
+    /// The writer is created with a block's first byte.
     Blocks {
         slice: SliceIndex,
         blocks: Range<u32>,
-        encoding: Option<((Codec, Option<u64>), usize)>,
-        buffer: Option<Buffer>,
+        writer: Option<BlockWriter>,
     },
+    Encoded(RowAddress, (Codec, Option<u64>), Buffer),
     /// The last field is the decoded length of narrow lanes.
     Lanes(RowAddress, Vec<u8>, BlockDigests, Option<usize>),
 }
@@ -51,16 +52,14 @@ pub fn build_protocol_error(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
 
-impl Reply {
-    pub fn from_block(row: RowAddress, buffer: Buffer) -> Self {
-        let checksum = SliceChecksum::from_block(row.block, buffer.get_bytes());
-        Self::Payload(row, Payload::Block(buffer.into(), checksum))
-    }
-}
-
 /// Moves as many bytes as both have.
 fn move_bytes(source: &mut &[u8], destination: &mut [u8]) -> usize {
     io::Read::read(source, destination).expect("reading a slice cannot fail")
+}
+
+/// Returns whether `source` had enough bytes.
+fn fill_bytes(source: &mut &[u8], destination: &mut [u8]) -> bool {
+    move_bytes(source, destination) == destination.len()
 }
 
 impl<'a> ReplyParser<'a> {
@@ -91,6 +90,11 @@ impl<'a> ReplyParser<'a> {
         Ok(payload_bytes)
     }
 
+    /// Returns how many bytes of the next payload have arrived.
+    pub fn get_filled_count(&self) -> usize {
+        self.filled_count
+    }
+
     fn get_block_bytes(&self, slice: SliceIndex, block: u32) -> io::Result<usize> {
         let geometry = &self.geometry;
         let lanes = (slice.0 < geometry.slice_count).then(|| geometry.get_block_lanes(slice, block));
@@ -111,10 +115,16 @@ impl<'a> ReplyParser<'a> {
     }
 
     fn start_reply(&self, message: UploadReply, replies: &mut Vec<Reply>) -> io::Result<Option<PartialPayload>> {
-        let (slice, first_block, block_count, encoding) = match message {
-            UploadReply::Blocks { slice, first_block, block_count } => (slice, first_block, block_count, None),
+        match message {
+            UploadReply::Blocks { slice, first_block, block_count } => {
+                self.take_credit(block_count)?;
+                let blocks = first_block..first_block.saturating_add(block_count);
+                return Ok((!blocks.is_empty()).then_some(PartialPayload::Blocks { slice, blocks, writer: None }));
+            }
             UploadReply::EncodedBlock { slice, block, codec, length, reference } => {
-                (slice, block, 1, Some(((codec, reference), self.check_length(slice, block, length)?)))
+                self.take_credit(1)?;
+                let buffer = self.pool.take_buffer(self.check_length(slice, block, length)?);
+                return Ok(Some(PartialPayload::Encoded(RowAddress { slice, block }, (codec, reference), buffer)));
             }
             UploadReply::Lanes { slice, block, length, checksum, content_hash, decoded_length } => {
                 self.take_credit(1)?;
@@ -124,22 +134,11 @@ impl<'a> ReplyParser<'a> {
                     decoded_length.map(|length| self.check_length(slice, block, length)).transpose()?;
                 return Ok(Some(PartialPayload::Lanes(RowAddress { slice, block }, lanes, digests, decoded_length)));
             }
-            UploadReply::Proof { slice, proof } => {
-                replies.push(Reply::Proof(slice, proof));
-                return Ok(None);
-            }
-            UploadReply::ContentHashes(part) => {
-                replies.push(Reply::ContentHashes(part));
-                return Ok(None);
-            }
-            UploadReply::Pong => {
-                replies.push(Reply::Pong);
-                return Ok(None);
-            }
-        };
-        self.take_credit(block_count)?;
-        let blocks = first_block..first_block.saturating_add(block_count);
-        Ok((!blocks.is_empty()).then_some(PartialPayload::Blocks { slice, blocks, encoding, buffer: None }))
+            UploadReply::Proof { slice, proof } => replies.push(Reply::Proof(slice, proof)),
+            UploadReply::ContentHashes(part) => replies.push(Reply::ContentHashes(part)),
+            UploadReply::Pong => replies.push(Reply::Pong),
+        }
+        Ok(None)
     }
 
     fn take_credit(&self, count: u32) -> io::Result<()> {
@@ -154,44 +153,45 @@ impl<'a> ReplyParser<'a> {
         bytes: &mut &[u8],
         replies: &mut Vec<Reply>,
     ) -> io::Result<Option<PartialPayload>> {
-        let destination = match &mut partial {
-            PartialPayload::Lanes(_, lanes, ..) => lanes,
-            PartialPayload::Blocks { buffer: Some(buffer), .. } => buffer.get_bytes_mut(),
-            PartialPayload::Blocks { slice, blocks, encoding, buffer } => {
-                let length =
-                    encoding.map_or_else(|| self.get_block_bytes(*slice, blocks.start), |(_, length)| Ok(length))?;
-                buffer.insert(self.pool.take_buffer(length)).get_bytes_mut()
+        let length = bytes.len();
+        let is_complete = match &mut partial {
+            PartialPayload::Blocks { writer: Some(writer), .. } => writer.append_bytes(bytes),
+            PartialPayload::Blocks { slice, blocks, writer } => {
+                let block_bytes = self.get_block_bytes(*slice, blocks.start)?;
+                writer.insert(BlockWriter::new(self.pool, block_bytes)).append_bytes(bytes)
             }
+            PartialPayload::Encoded(.., buffer) => fill_bytes(bytes, &mut buffer.get_bytes_mut()[self.filled_count..]),
+            PartialPayload::Lanes(_, lanes, ..) => fill_bytes(bytes, &mut lanes[self.filled_count..]),
         };
-        self.filled_count += move_bytes(bytes, &mut destination[self.filled_count..]);
-        if self.filled_count < destination.len() {
+        if !is_complete {
+            self.filled_count += length - bytes.len();
             return Ok(Some(partial));
         }
         self.filled_count = 0;
         match partial {
+            PartialPayload::Blocks { slice, mut blocks, writer } => {
+                let (block, writer) = blocks.next().zip(writer).expect("a block was just filled");
+                replies.push(Reply::Payload(RowAddress { slice, block }, writer.into_payload(block)));
+                return Ok((!blocks.is_empty()).then_some(PartialPayload::Blocks { slice, blocks, writer: None }));
+            }
+            PartialPayload::Encoded(row, coding, buffer) => {
+                replies.push(Reply::Encoded(row, coding, buffer, self.get_block_bytes(row.slice, row.block)?))
+            }
             PartialPayload::Lanes(row, mut lanes, digests, decoded_length) => {
                 if let Some(length) = decoded_length {
                     let encoded = std::mem::replace(&mut lanes, vec![0; length]);
                     decode_block(Codec::Narrow, &encoded, None, &mut lanes)?;
                 }
                 replies.push(Reply::Payload(row, Payload::Lanes(lanes, digests)));
-                Ok(None)
-            }
-            PartialPayload::Blocks { slice, mut blocks, encoding, buffer } => {
-                let (block, buffer) = blocks.next().zip(buffer).expect("a block was just filled");
-                let row = RowAddress { slice, block };
-                replies.push(match encoding {
-                    Some((coding, _)) => Reply::Encoded(row, coding, buffer, self.get_block_bytes(slice, block)?),
-                    None => Reply::from_block(row, buffer),
-                });
-                Ok((!blocks.is_empty()).then_some(PartialPayload::Blocks { slice, blocks, encoding, buffer: None }))
             }
         }
+        Ok(None)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use shardfold_core::digest::SliceChecksum;
     use shardfold_core::fold::BlockBuffer;
     use shardfold_core::geometry::{RoundKind, VectorSpec};
     use shardfold_core::layout::{LaneType, Segment};

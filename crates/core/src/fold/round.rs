@@ -163,6 +163,15 @@ impl<B: Clone> RoundFold<B> {
         transit.capacity.saturating_sub(transit.get_used_count()) + self.count_requested_blocks()
     }
 
+    /// Returns how many of the site's blocks may wait in its socket for one read. Its window then still has credit.
+    pub fn count_deferrable_blocks(&self, site: SiteId) -> usize {
+        let Context { sites, memory, .. } = &self.context;
+        // Under scarce memory a window covers only the blocks in flight, so every delay would lower the site's rate.
+        let has_spare_memory = 2 * memory.count_free_credit(0) >= memory.transit.capacity;
+        let windows = sites.find_index(site).and_then(|index| self.admission.grants.windows.get(index));
+        windows.filter(|_| has_spare_memory).map_or(0, |windows| windows.grant_count.min(windows.row_count / 2))
+    }
+
     pub fn get_carryover(&self) -> Carryover {
         Carryover {
             history: self.scheduler.build_history(),
