@@ -40,6 +40,42 @@ def test_asgd_trains_from_each_loaded_round(operator, client):  # noqa: F811
             assert_same_tensors(operator.fetch_state_dict(round)[1], expected.state_dict())
 
 
+class SubclassedSGD(torch.optim.SGD):
+    pass
+
+
+class LibrarySGD(torch.optim.Optimizer):
+    def __init__(self, parameters, **options):
+        super().__init__(parameters, options)
+
+    @torch.no_grad()
+    def step(self):
+        [group] = self.param_groups
+        for parameter in group["params"]:
+            velocity = self.state[parameter].setdefault("velocity", torch.zeros_like(parameter))
+            velocity.mul_(group["momentum"]).add_(parameter.grad + group["weight_decay"] * parameter)
+            parameter -= group["lr"] * velocity
+
+
+@pytest.mark.parametrize("optimizer_class", [torch.optim.SGD, SubclassedSGD, LibrarySGD])
+def test_momentum_that_follows_the_weight_decay_is_accepted(operator, client, optimizer_class):  # noqa: F811
+    """With these options and no gradient, the momentum tends to the weights themselves."""
+    network = build_network(1)
+    optimizer = optimizer_class(network.parameters(), lr=1e-3, momentum=0.9, weight_decay=0.1)
+    operator.publish(network.state_dict(), new_layout=True)
+    with shardfold.SiteLoop(client, network) as loop:
+        for seed in (0, 2):
+            round = publish_and_open_round(operator, build_network(seed).state_dict())
+            next(iter(loop))
+            for parameter in network.parameters():
+                parameter.grad = torch.zeros_like(parameter)
+            for _ in range(30):
+                optimizer.step()
+            loop.submit()
+            operator.wait_for_round(round)
+    assert len(loop.receipts) == 2
+
+
 def add_noise(network):
     for parameter in network.parameters():
         parameter.detach().add_(torch.randn_like(parameter) / 100)

@@ -5,6 +5,7 @@ A module or an optimizer can own such a copy. journal/trained-copies.md has the 
 
 import functools
 import gc
+import re
 import sys
 import threading
 from collections import Counter, defaultdict
@@ -33,6 +34,9 @@ MIN_MASTER_VALUE_COUNT = 4
 MAX_SEARCHED_TENSOR_COUNT = 8
 # State is stale if over a quarter of its values are. Tensors that began as zeros hide that.
 STALE_VOTE_WEIGHT = 3
+# State that is never a copy of the weights. Under weight decay, a sum of gradients tends to a multiple of
+# them, whichever class keeps it. `ax` is ASGD's average, which no step reads.
+EXEMPT_STATE_KEY = re.compile(r".*(momentum|velocity).*|exp_avg|grad_avg|mu|ax")
 
 _active_checks: "WeakSet[TrainingCheck]" = WeakSet()
 _active_checks_lock = threading.Lock()
@@ -254,9 +258,7 @@ class TrainingCheck:
                     self._stale_copies.append(
                         StaleCopy(name, type(optimizer).__name__, parameter, offset, sample)
                     )
-        # ASGD's state has an average of the weights, which no step reads.
-        if not isinstance(optimizer, sys.modules["torch"].optim.ASGD):
-            self._stale_states += self._find_stale_states(optimizer, loaded, replaced)
+        self._stale_states += self._find_stale_states(optimizer, loaded, replaced)
 
     def _locate_copies(self, tensor: Any, replaced: Mapping[str, Sample]) -> list[tuple[int, str]]:
         """Returns the offsets and names of the model's tensors in `tensor`, from before or after the load."""
@@ -289,7 +291,7 @@ class TrainingCheck:
             if name not in replaced or replaced[name].is_constant() or not isinstance(state, Mapping):
                 continue
             for key, tensor in state.items():
-                sample = sample_tensor(tensor, offset)
+                sample = None if EXEMPT_STATE_KEY.fullmatch(str(key)) else sample_tensor(tensor, offset)
                 if current and sample and len(sample.values) >= MIN_MASTER_VALUE_COUNT:
                     is_refreshed = sample.matches(self._loaded[name]) or sample.matches(current)
                     is_stale = not is_refreshed and sample.resembles(replaced[name])
