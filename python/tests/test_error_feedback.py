@@ -324,3 +324,28 @@ def test_residual_outlasts_changes_of_the_rank_count(operator, client, base, tmp
         reference.assert_round(operator, base := base + 2)
     saved = sorted(str(path.relative_to(tmp_path)) for path in tmp_path.glob("*/residual-*.json"))
     assert saved == [f"rank-{rank}-of-2/residual-{base}.json" for rank in range(2)]
+
+
+def test_resumed_update_of_an_earlier_rank_count_keeps_a_later_residual(
+    operator, client, base, tmp_path, start_ranks
+):
+    """One rank is killed between a commit and the deletion of its update, and returns after two others."""
+    reference, directory, round = Reference(), tmp_path / "state", open_round(operator, base, "mxfp4", [1, 2])
+    with (
+        suppress(InterruptedError),
+        shardfold.SiteLoop(client, build_zeros(), state_directory=directory) as loop,
+    ):
+        reference.commit_delta(run_iteration(loop, 0), "mxfp4")
+        wait_until(lambda: operator.get_round(round)["offered"] and list(directory.glob("*/residual-*.json")))
+        shutil.copytree(directory / "rank-0-of-1", tmp_path / "killed")
+        operator.cut_off_round(round)
+        operator.wait_for_round(round)
+        raise InterruptedError
+    operator.set_schedule(0.01, [1], base="latest", update_dtype="mxfp4", **OPTIONS)
+    wait_for_results(start_ranks(2, train_on_ranks, client, directory, round + 1))
+    assert [path.name for path in directory.glob("rank-0-of-1/*")] == ["lock"]
+    shutil.copytree(tmp_path / "killed", directory / "rank-0-of-1", dirs_exist_ok=True)
+    train_until_round(client, directory, round + 2)
+    for seed in (round, round + 1):
+        reference.train_round(seed, "mxfp4")
+    reference.assert_round(operator, round + 2)

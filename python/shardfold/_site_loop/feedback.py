@@ -121,17 +121,23 @@ class ErrorFeedback:
         if offered and self._files:
             self._files.delete_update(offered.header.serial)
 
-    def delete_earlier_files(self) -> None:
-        """Also deletes those that runs with other numbers of ranks have left."""
-        if self._files is None:
+    def delete_earlier_files(self, round: int) -> None:
+        """Deletes the residuals before `round`, and the updates that runs with other rank counts have left.
+
+        Such a run can have committed a later round, if this one has only resumed an old update.
+        """
+        if self._store is None or self._files is None:
             return
-        kept_rounds = {self._committed.header.serial} if self._committed else set()
+
+        def retain_later_files(files: UpdateFiles, min_round: int) -> None:
+            files.retain_updates({serial for serial in files.list_serials() if serial >= min_round})
+
         # A restart must find the residual of any update that some rank still has.
         self._worker.run_on_all_ranks("the deletion of an update", lambda: None)
-        self._files.retain_updates(kept_rounds)
-        for rank_count, files_by_rank in self._list_files().items():
-            for files in files_by_rank if rank_count != self._worker.rank_count else ():
-                files.retain_updates(set())
+        retain_later_files(self._files, round)
+        for store in self._store.open_other_stores():
+            store.retain_updates(set())
+            retain_later_files(UpdateFiles(store.directory, self._pool, RESIDUAL_FILE_PREFIX), round)
 
     def _list_files(self) -> dict[int, list[UpdateFiles]]:
         """Returns the files that this rank can see, by rank count and in the order of the ranks."""

@@ -356,7 +356,7 @@ class SiteLoop:
                 name = f"rank-{self._worker.rank}-of-{self._worker.rank_count}"
                 stores.append(UpdateStore(Path(self._state_directory, name).absolute()))
                 cleanup.callback(stores[0].close)
-                stores[0].delete_abandoned_buffers(self._worker.rank_count)
+                stores[0].delete_abandoned_buffers()
 
         self._worker.run_on_all_ranks("the opening of state_directory", open_directory)
         return stores[0] if stores else None

@@ -5,7 +5,8 @@ import json
 import os
 import re
 import zlib
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, suppress
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
@@ -223,12 +224,20 @@ class UpdateStore(UpdateFiles):
             directories.setdefault(int(match[2]), []).append(self.directory.parent / match[0])
         return directories
 
-    def delete_abandoned_buffers(self, own_rank_count: int) -> None:
-        """Opens the directories of other rank counts, which deletes the buffers of a killed run."""
-        for rank_count, paths in self.list_rank_directories().items():
-            for path in paths if rank_count != own_rank_count else ():
-                with suppress(InvalidInputError):  # Another rank is doing that.
-                    UpdateStore(path).close()
+    def open_other_stores(self) -> Iterator["UpdateStore"]:
+        """Locks each directory of another rank count in turn, which deletes the buffers of a killed run."""
+        for paths in self.list_rank_directories().values():
+            for path in () if self.directory in paths else paths:
+                try:
+                    store = UpdateStore(path)
+                except InvalidInputError:  # Another rank has it.
+                    continue
+                with closing(store):
+                    yield store
+
+    def delete_abandoned_buffers(self) -> None:
+        for _ in self.open_other_stores():
+            pass
 
     def read_frozen_digests(self) -> list[str]:
         """Also reads those of the other ranks, because a restart can have another number of ranks."""

@@ -153,7 +153,7 @@ class Uploader:
                 raise
             self._delete_update(update.header)
             if receipt:
-                self._feedback.delete_earlier_files()
+                self._feedback.delete_earlier_files(receipt["round"])
             return receipt
 
         future = self._uploads.submit(run_upload)
