@@ -74,7 +74,7 @@ enum Command {
     #[command(subcommand)]
     Schedule(round::ScheduleCommand),
     /// Show the leader, the nodes and the live round
-    Status,
+    Status(status::StatusArguments),
     /// Show or change the site timeout and the retention
     #[command(subcommand)]
     Settings(settings::SettingsCommand),
@@ -173,7 +173,7 @@ async fn run_command(command: Command, context: &Context) -> CommandResult {
         Command::Receipt(command) => records::run_receipt_command(command, context).await,
         Command::Audit(command) => records::run_audit_command(command, context).await,
         Command::Schedule(command) => round::run_schedule_command(command, context).await,
-        Command::Status => status::show_status(context).await,
+        Command::Status(arguments) => status::show_status(arguments, context).await,
         Command::Settings(command) => settings::run_settings_command(command, context).await,
         Command::Archive(arguments) => archive::archive_rounds(arguments, context).await,
         Command::Backup(command) => backup::run_backup_command(command, context).await,

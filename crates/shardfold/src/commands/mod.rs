@@ -2,6 +2,7 @@
 
 pub mod archive;
 pub mod backup;
+mod node_text;
 pub mod optimizer;
 pub mod records;
 pub mod recover;

@@ -1,28 +1,77 @@
 //! `status`.
 
-use shardfold_config::format_size;
-use shardfold_core::error::{Error, ErrorCode};
-use shardfold_core::protocol::view::{ClusterStatus, NodeState, NodeStatus};
-use shardfold_core::settings::NodeRole;
+use std::time::Duration;
 
+use clap::{Args, ValueEnum};
+use shardfold_client::Client;
+use shardfold_config::parse_duration;
+use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::protocol::view::ClusterStatus;
+use tokio::time::{Instant, sleep};
+
+use super::node_text::format_nodes;
 use super::round_text::{format_schedule, format_stragglers};
 use super::settings::format_settings;
 use crate::context::Context;
-use crate::output::{CommandResult, format_table, format_variant, sanitize_text};
+use crate::output::{CommandResult, format_variant, sanitize_text};
 
-/// Without a leader, shows what one coordinator knows and fails with `Unavailable`.
-pub async fn show_status(context: &Context) -> CommandResult {
-    let client = context.create_client()?;
-    let status = client.get_status().await?;
-    if status.healthy {
-        // The cluster can warn only of certificates that it knows.
-        let _ = client.with_timeout(std::time::Duration::ZERO).report_certificate().await;
-    }
-    let error = status.leader.is_none().then(|| Error::new(ErrorCode::Unavailable, "the cluster has no leader"));
-    context.output.finish_command(&status, format_status(&status), error)
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Condition {
+    Healthy,
 }
 
-fn format_status(status: &ClusterStatus) -> String {
+#[derive(Args)]
+pub struct StatusArguments {
+    /// Return once the cluster is in this state, or exit with code 5 at the timeout
+    #[arg(long, value_name = "STATE")]
+    wait: Option<Condition>,
+    /// The longest wait
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration, requires = "wait")]
+    timeout: Duration,
+    /// List every aggregator of a large cluster, instead of a summary and the exceptions
+    #[arg(long)]
+    all_nodes: bool,
+}
+
+/// Without a leader, shows what one coordinator knows and fails with `Unavailable`.
+pub async fn show_status(arguments: StatusArguments, context: &Context) -> CommandResult {
+    let client = context.create_client()?;
+    let status = match arguments.wait {
+        Some(Condition::Healthy) => wait_until_healthy(&client, arguments.timeout).await?,
+        None => client.get_status().await?,
+    };
+    if status.healthy {
+        // The cluster can warn only of certificates that it knows.
+        let _ = client.with_timeout(Duration::ZERO).report_certificate().await;
+    }
+    let message = if status.leader.is_none() {
+        Some("the cluster has no leader".to_owned())
+    } else {
+        let (health, timeout) = (format_variant(&status.health), humantime::format_duration(arguments.timeout));
+        (arguments.wait.is_some() && !status.healthy)
+            .then(|| format!("the health is {health} after --timeout {timeout}"))
+    };
+    let error = message.map(|message| Error::new(ErrorCode::Unavailable, message));
+    context.output.finish_command(&status, format_status(&status, arguments.all_nodes), error)
+}
+
+/// Returns the first healthy status, or the outcome of the last attempt within `timeout`.
+async fn wait_until_healthy(client: &Client, timeout: Duration) -> Result<ClusterStatus> {
+    let started_at = Instant::now();
+    loop {
+        let remaining = timeout.saturating_sub(started_at.elapsed());
+        let outcome = client.clone().with_timeout(remaining).get_status().await;
+        let is_final = outcome.as_ref().map_or_else(|error| !error.code.is_retryable(), |status| status.healthy);
+        if is_final || started_at.elapsed() >= timeout {
+            return outcome;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn format_status(status: &ClusterStatus, lists_all_nodes: bool) -> String {
     let health = format_variant(&status.health);
     let mut lines = vec![format!("Cluster: {health}, leader {}", status.leader.as_deref().unwrap_or("none"))];
     if let Some(settings) = &status.settings {
@@ -62,29 +111,6 @@ fn format_status(status: &ClusterStatus) -> String {
     }
     lines.extend(status.rounds_until_disk_full.map(|count| format!("Rounds until the disks are full: {count}")));
     lines.extend(status.warnings.iter().map(|warning| format!("Warning: {}", sanitize_text(warning))));
-    let headers = ["NODE", "STATE", "VERSION", "ADDRESS", "SLICES", "INGRESS", "MEMORY", "DISK AVAILABLE"];
-    lines.extend([String::new(), format_table(headers, status.nodes.iter().map(format_node))]);
+    lines.extend([String::new(), format_nodes(&status.nodes, lists_all_nodes)]);
     lines.join("\n")
-}
-
-fn format_node(node: &NodeStatus) -> [String; 8] {
-    let resources = node.resources.as_ref().filter(|_| node.state != NodeState::Down);
-    let [ingress, memory, disk] = resources.map_or_else(Default::default, |resources| {
-        [
-            format!("{}/s", format_size(node.site_ingress_rate as u64)),
-            format!("{} of {}", format_size(resources.memory_bytes), format_size(resources.memory_limit_bytes)),
-            format_size(resources.disk_available_bytes),
-        ]
-    });
-    let slices = if node.role == NodeRole::Aggregator { node.slice_count.to_string() } else { String::new() };
-    [
-        node.name.clone(),
-        format_variant(&node.state),
-        node.version.clone().unwrap_or_default(),
-        node.public_address.clone(),
-        slices,
-        ingress,
-        memory,
-        disk,
-    ]
 }

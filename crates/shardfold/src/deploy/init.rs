@@ -6,6 +6,7 @@ use clap::Args;
 use serde_json::json;
 use shardfold_core::error::Result;
 
+use super::ansible::AnsibleDirectory;
 use super::build_argument_error;
 use super::directory::{ClusterDirectory, plan_genesis};
 use super::inventory::Inventory;
@@ -16,7 +17,7 @@ use crate::output::{format_table, format_variant};
 #[derive(Args)]
 #[command(mut_arg("like", |argument| argument.required(true)))]
 pub struct InitArguments {
-    /// Receives the CA, the operator's profile and one directory for each node
+    /// Receives the CA, the operator's profile, an Ansible playbook and one directory for each node
     #[arg(value_name = "DIR")]
     directory: PathBuf,
     /// The TOML file that lists the coordinators and aggregators
@@ -38,8 +39,11 @@ pub fn run_init(arguments: InitArguments, context: &Context) -> Result<()> {
     let genesis =
         plan_genesis(&arguments.cluster, layout, &arguments.model.sites.unwrap_or_default(), &inventory.plans)?;
     let directory = ClusterDirectory::new(&arguments.directory)?;
-    let write_units = || inventory.plans.iter().try_for_each(|plan| inventory.service.write_unit(&directory, plan));
-    directory.write_cluster(&genesis, &inventory.plans, write_units)?;
+    let ansible_directory = AnsibleDirectory::new(&directory);
+    directory.write_cluster(&genesis, &inventory.plans, || {
+        inventory.plans.iter().try_for_each(|plan| inventory.service.write_unit(&directory, plan))?;
+        ansible_directory.write_files(&inventory)
+    })?;
 
     let rows = genesis.nodes.iter().cloned().map(|node| {
         [node.name, format_variant(&node.role), node.private_address, node.public_address, node.failure_domain]
@@ -47,8 +51,9 @@ pub fn run_init(arguments: InitArguments, context: &Context) -> Result<()> {
     let warnings = inventory.list_warnings();
     let profile_path = directory.get_operator_profile_path();
     let text = format!(
-        "{}\n\nCopy {} to {}/NAME on each machine, and enable the unit in it.\nOperator profile: {}{copied_text}{}",
+        "{}\n\nInstall the nodes with: {}\nOr copy {} to {}/NAME on each machine, and enable the unit in it.\nOperator profile: {}{copied_text}{}",
         format_table(["NODE", "ROLE", "ADDRESS", "PUBLIC ADDRESS", "FAILURE DOMAIN"], rows),
+        ansible_directory.format_command(),
         directory.get_node_path("NAME").display(),
         inventory.service.directory,
         profile_path.display(),

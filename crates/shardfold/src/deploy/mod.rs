@@ -1,5 +1,6 @@
 //! The commands that create clusters and manage their nodes and sites.
 
+mod ansible;
 mod ca;
 pub mod cache;
 mod directory;

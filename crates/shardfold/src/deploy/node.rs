@@ -15,6 +15,7 @@ use shardfold_core::protocol::view::{NodeState, NodeStatus};
 use shardfold_core::settings::{NodeRole, NodeSpec};
 use shardfold_transport::ca_chain::{CaChain, is_same_cluster};
 
+use super::ansible::AnsibleDirectory;
 use super::directory::{ClusterDirectory, NodePlan};
 use super::inventory::Inventory;
 use super::options::AggregatorOptions;
@@ -172,6 +173,8 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
                 inventory.service.write_unit(&directory, plan)?;
                 names.push(plan.spec.name.clone());
             }
+            let ansible_directory = AnsibleDirectory::new(&directory);
+            ansible_directory.write_files(&inventory)?;
             let destination = &inventory.service.directory;
             let describe_node = |name: &NodeName| {
                 format!(
@@ -180,7 +183,8 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
                 )
             };
             let text = names.iter().map(describe_node).reduce(|text, line| text + "\n" + &line);
-            (names, text.unwrap_or_else(|| "The inventory has no new node.".to_owned()))
+            let text = text.unwrap_or_else(|| "The inventory has no new node.".to_owned());
+            (names, format!("{text}\nThe playbook installs and upgrades nodes: {}", ansible_directory.format_command()))
         }
         (Some(_), true) => return Err(build_argument_error("--inventory does not apply to a local cluster")),
         (None, false) => return Err(build_argument_error("--inventory FILE is required for a cluster from `init`")),

@@ -12,10 +12,10 @@ use crate::output::format_variant;
 #[derive(Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ServiceOptions {
-    binary: String,
+    pub binary: String,
     /// Each machine keeps its node's directory in this one.
     pub directory: String,
-    user: String,
+    pub user: String,
 }
 
 impl Default for ServiceOptions {

@@ -1,0 +1,8 @@
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY . .
+RUN CARGO_PROFILE_RELEASE_DEBUG=false cargo build --locked --release --package shardfold
+
+FROM debian:bookworm-slim
+COPY --from=build /source/target/release/shardfold /usr/local/bin/
+ENTRYPOINT ["shardfold"]
