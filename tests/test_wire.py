@@ -1,5 +1,9 @@
 """Clients of other releases get an answer or a reason, never a silent failure."""
 
+import ssl
+
+import pytest
+
 from tests.support.connections import create_tls_context, exchange_messages, get_node_address, open_connection
 
 
@@ -13,10 +17,8 @@ def test_client_of_a_later_release_is_served(cluster):
     assert "Model" in model
 
 
-def test_client_of_the_first_release_is_told_to_upgrade(cluster):
+def test_client_of_another_protocol_is_refused_in_the_handshake(cluster):
     context = create_tls_context(cluster.get_profile(1))
     context.set_alpn_protocols(["shardfold/1"])
-    with open_connection(get_node_address(cluster, "coordinator-0"), context) as connection:
-        frame = connection.recv(4096)
-    assert frame[:7] == bytes([len(frame) - 4, 0, 0, 0, 0, 0, len(frame) - 7])
-    assert b"upgrade" in frame
+    with pytest.raises(ssl.SSLError, match="(?i)no.application.protocol"):
+        open_connection(get_node_address(cluster, "coordinator-0"), context)

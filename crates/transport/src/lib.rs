@@ -26,7 +26,6 @@ mod stripe;
 mod throttle;
 mod tls;
 mod tls_config;
-mod upgrade_notice;
 
 pub use admission::{
     ADMISSION_BYTES_PER_HANDSHAKE, Admission, AdmissionLimits, HandshakePermit, Listener, Permit, SHORT_QUEUE_TIMEOUT,

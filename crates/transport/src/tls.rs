@@ -29,7 +29,6 @@ use crate::record::{RecordCipher, convert_tls_error, extract_ciphers};
 use crate::socket::scale_timeout;
 use crate::stream::{StreamReader, StreamWriter, complete_handshake};
 use crate::tls_config::{ClientConfigs, PROTOCOL_NAME, ServerConfigs, build_anonymous_configs, build_configs};
-use crate::upgrade_notice::{RETIRED_PROTOCOL_NAME, send_upgrade_notice};
 
 /// For each of: name resolution with the TCP handshake, the peer's first byte, and the rest of the TLS handshake.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -287,7 +286,6 @@ impl Connection {
         configure_socket(&socket)?;
         let timeout = scale_timeout(&socket, HANDSHAKE_TIMEOUT)?;
         run_with_timeout(timeout, "the handshake", complete_handshake(&mut socket, &mut session)).await?;
-        let is_retired = session.alpn_protocol() == Some(RETIRED_PROTOCOL_NAME);
         if session.alpn_protocol().is_none() {
             return Err(io::Error::new(
                 io::ErrorKind::InvalidData,
@@ -296,17 +294,12 @@ impl Connection {
         }
         let certificate = session.peer_certificates().and_then(<[_]>::first);
         let info = certificate.map(|der| pki::read_certificate_der(der)).transpose().map_err(io::Error::other)?;
-        let connection = Self {
+        Ok(Self {
             socket,
             ciphers: extract_ciphers(*session).map_err(convert_tls_error)?,
             peer_certificate: info,
             relayed_round_trip: None,
-        };
-        if !is_retired {
-            return Ok(connection);
-        }
-        let notice = Box::pin(send_upgrade_notice(connection.split()));
-        run_with_timeout(timeout, "the upgrade notice", async { Err(notice.await) }).await
+        })
     }
 
     /// Returns `None` only after `accept_allowing_anonymous`. The caller checks revocation.

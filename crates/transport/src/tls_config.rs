@@ -15,7 +15,6 @@ use shardfold_core::error::Result;
 
 use crate::ca_chain::CaChain;
 use crate::pki::{self, build_credential_error};
-use crate::upgrade_notice::RETIRED_PROTOCOL_NAME;
 
 /// The ALPN name of the wire protocol version.
 pub(crate) const PROTOCOL_NAME: &[u8] = b"shardfold/3";
@@ -51,7 +50,7 @@ pub(crate) fn build_configs(credentials: &Credentials) -> Result<(ServerConfigs,
             .expect("the provider has TLS 1.3 cipher suites")
             .with_client_cert_verifier(verifier.build().expect("the root store is not empty"))
             .with_cert_resolver(resolver.clone());
-        config.alpn_protocols = vec![PROTOCOL_NAME.to_vec(), RETIRED_PROTOCOL_NAME.to_vec()];
+        config.alpn_protocols = vec![PROTOCOL_NAME.to_vec()];
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         config.enable_secret_extraction = true;

@@ -271,10 +271,7 @@ class ShardfoldFedAvg(FedAvg):
         if report is None:
             self._round_cleanup.close()
             raise _build_order_error()
-        # A node of release 0.4.0 reports no ties.
-        names = report["names"]
-        stored_names = report.get("stored-names") or [self._stored_names[name] for name in names]
-        self._stored_names = dict(zip(names, stored_names, strict=True))
+        self._stored_names = dict(zip(report["names"], report["stored-names"], strict=True))
 
     def _publish_arrays(self, stored: Mapping[str, Any], model: ModelDescription) -> int:
         """Also records the order of the arrays, if a resumed run would otherwise not know it."""

@@ -2,7 +2,7 @@
 //!
 //! TCP delivers a request even after the client has closed the connection. If another change has been decided since
 //! the request can have been sent, the leader asks for it again, and only a client that still waits repeats it. This
-//! needs no tag, so it also covers clients of release 0.3.0, refused retries and calls that have timed out.
+//! needs no tag, so it also covers refused retries and calls that have timed out.
 
 use super::authorization::authorize_request;
 use super::{Leader, Step};

@@ -241,12 +241,6 @@ impl Request {
     pub fn split_tag(&self) -> (Option<RequestTag>, &Self) {
         match self {
             Self::Tagged { tag, request } => (request.is_operator_change().then_some(*tag), request),
-            // The only identity that a client of release 0.3.0 sends.
-            &(Self::OpenRound { request_id: id, .. }
-            | Self::OpenPublish { request_id: id, .. }
-            | Self::ChangeModel { request_id: id, .. }
-            | Self::OpenRollback { request_id: id, .. }
-            | Self::OpenStateImport { request_id: id, .. }) => (Some(RequestTag { id, age_ms: 0 }), self),
             request => (None, request),
         }
     }

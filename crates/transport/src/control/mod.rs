@@ -13,7 +13,6 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, RequestTag, Response};
 use shardfold_core::protocol::view::{ClusterStatus, NodeState};
@@ -96,20 +95,12 @@ struct Endpoint {
     address: String,
     timed_out_at: Option<Instant>,
     is_unreachable: bool,
-    /// Its last response came from a release that relays the requests of sites and operators too.
-    relays_clients: bool,
     peak_response_time: Duration,
 }
 
 impl Endpoint {
     fn new(address: String) -> Self {
-        Self {
-            address,
-            timed_out_at: None,
-            is_unreachable: false,
-            relays_clients: false,
-            peak_response_time: Duration::ZERO,
-        }
+        Self { address, timed_out_at: None, is_unreachable: false, peak_response_time: Duration::ZERO }
     }
 }
 
@@ -233,7 +224,6 @@ impl ControlClient {
             failure.refusal = None;
             let attempted_at = Instant::now();
             let relayed_leader = self.state.lock().relayed_leader.clone();
-            let relayed_leader = relayed_leader.filter(|_| self.can_relay(index));
             let build_attempt = || wrap_in_relay(build_request(), &relayed_leader);
             let next_request = next_request.map(|request| wrap_in_relay(Cow::Borrowed(request), &relayed_leader));
             let next_request = next_request.as_deref();
@@ -247,7 +237,6 @@ impl ControlClient {
             let result = match result {
                 Ok((response, mut channel)) => {
                     self.state.lock().has_response = true;
-                    self.state.lock().endpoints[index].relays_clients = !is_release_0_3_0(&channel.0);
                     if next_request.is_some() {
                         next_response = self.read_response(&address, &mut channel.0, &mut timer).await.ok();
                     }
@@ -257,9 +246,7 @@ impl ControlClient {
                 Err(error) => Err(error),
             };
             match result {
-                Ok(Response::NotLeader(Some(leader)))
-                    if relayed_leader.is_none() && self.start_relay(&leader, index) =>
-                {
+                Ok(Response::NotLeader(Some(leader))) if relayed_leader.is_none() && self.start_relay(&leader) => {
                     continue;
                 }
                 Ok(Response::NotLeader(leader)) => {
@@ -350,16 +337,11 @@ impl ControlClient {
         Ok(self.exchange_messages(address, connection.split(), request, None, timer).await?.0)
     }
 
-    fn can_relay(&self, follower_index: usize) -> bool {
-        self.dialer.uses_private_addresses || self.state.lock().endpoints[follower_index].relays_clients
-    }
-
     /// Returns whether the last call to `leader` failed. A follower then relays the requests until it can connect.
-    fn start_relay(&self, leader: &NodeSpec, follower_index: usize) -> bool {
-        let can_relay = self.can_relay(follower_index);
+    fn start_relay(&self, leader: &NodeSpec) -> bool {
         let mut state = self.state.lock();
         let index = state.find_or_add_endpoint(self.get_address(leader));
-        let is_needed = can_relay && state.endpoints[index].is_unreachable;
+        let is_needed = state.endpoints[index].is_unreachable;
         if is_needed && state.relayed_leader.replace(leader.name.clone()).as_ref() != Some(&leader.name) {
             let probe = probe_leader(Arc::downgrade(&self.state), self.dialer.clone(), leader.clone(), index);
             state.leader_probe = Some(AbortOnDropHandle::new(tokio::spawn(probe)));
@@ -395,16 +377,10 @@ impl ControlClient {
         next_request: Option<&Request>,
         timer: &mut AttemptTimer,
     ) -> io::Result<(Response, Channel)> {
-        // A coordinator of release 0.3.0 refuses a tag, and its hello arrives only with its first response.
-        loop {
-            let sent = if is_release_0_3_0(&channel.0) { request.split_tag().1 } else { request };
-            std::iter::once(sent).chain(next_request).try_for_each(|request| channel.1.queue_message(request))?;
-            run_with_timeout(timer.silence_timeout, "the request", channel.1.flush()).await?;
-            let response = self.read_response(address, &mut channel.0, timer).await?;
-            if !matches!(sent, Request::Tagged { .. }) || !is_release_0_3_0(&channel.0) || next_request.is_some() {
-                return Ok((response, channel));
-            }
-        }
+        std::iter::once(request).chain(next_request).try_for_each(|request| channel.1.queue_message(request))?;
+        run_with_timeout(timer.silence_timeout, "the request", channel.1.flush()).await?;
+        let response = self.read_response(address, &mut channel.0, timer).await?;
+        Ok((response, channel))
     }
 
     /// The silence timeout applies to each fragment of the response, so that a large one can cross a slow link.
@@ -470,10 +446,6 @@ fn wrap_in_relay<'a>(request: Cow<'a, Request>, leader: &Option<NodeName>) -> Co
         Some(leader) => Cow::Owned(Request::Relay { leader, request: Box::new(request.into_owned()) }),
         None => request,
     }
-}
-
-fn is_release_0_3_0(reader: &FrameReader) -> bool {
-    reader.get_peer_hello().is_some_and(|hello| hello.feature_version < FeatureVersion::V4)
 }
 
 /// The ID of one call, and the time at which it first sent its request.

@@ -16,10 +16,10 @@ fn set_keep_rounds(harness: &mut Harness, count: u32, attempt: Attempt) -> Optio
     send_attempt(harness, &Request::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(count)) }, attempt)
 }
 
-/// Sends an attempt without a tag, like a client of release 0.3.0.
+/// Every attempt has the same tag.
 fn open_round(harness: &mut Harness) -> Option<ErrorCode> {
     let request = Request::OpenRound { request_id: u64::MAX, options: build_options(None) };
-    let attempt = Attempt { tag: request.split_tag().0, ..build_attempt(harness, None) };
+    let attempt = build_attempt(harness, Some(u64::MAX));
     send_attempt(harness, &request, attempt)
 }
 
