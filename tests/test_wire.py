@@ -20,5 +20,5 @@ def test_client_of_a_later_release_is_served(cluster):
 def test_client_of_another_protocol_is_refused_in_the_handshake(cluster):
     context = create_tls_context(cluster.get_profile(1))
     context.set_alpn_protocols(["shardfold/1"])
-    with pytest.raises(ssl.SSLError, match="(?i)no.application.protocol"):
+    with pytest.raises(ssl.SSLError, match=r"(?i)no.application.protocol"):
         open_connection(get_node_address(cluster, "coordinator-0"), context)

@@ -76,7 +76,7 @@ class Options:
     With `has_site_outage`, 45% of the sites freeze together in each round.
     With `has_cache`, readers are offered an HTTP cache that has faults of its own.
     With `has_narrow_dtypes`, each round draws its update and result dtypes.
-    With `has_setting_changes`, the operator changes `copies` during each round's fault.
+    With `has_setting_changes`, the operator changes `copies` and attaches a metric during each round's fault.
     """
 
     seed: int
@@ -275,6 +275,8 @@ class _Harness:
         if self.options.has_setting_changes:
             change = self.setting_changer.change_copy_count
             threads.append(self.start_thread(change, generator, self.options.upload_seconds))
+            attach = self.setting_changer.attach_metric
+            threads.extend(self.start_thread(attach, last, number) for last in self.committed_rounds[-1:])
         if pauses_leader:
             threads.append(self.start_thread(self.injector.pause_leader, pause_delay_seconds))
         try:
@@ -310,6 +312,7 @@ class _Harness:
         self.trainer.record_revoked_access()
         if self.options.has_setting_changes:
             self.setting_changer.check_copy_count()
+            self.setting_changer.check_evaluations()
         self.wait_for_cleanup()
 
     def prepare_round(self, generator: random.Random, fault: FaultPlan) -> dict[str, object]:
