@@ -50,3 +50,23 @@ The wait is free while the others have work. Idleness counts only in a closed ro
   spread over 0.18 or more).
 - **Restarting a moved slice from forwarded blocks.** A replica that becomes the owner already uses its sealed copies. Keeping all of the lost
   work would gain 0.033 at most with 16 aggregators, and needs sums that no digest verifies.
+
+## A lost zone
+
+A third of the aggregators and the leader freeze halfway. The lost capacity alone makes the rest of the round 1.5 times as long.
+
+**The first guess was wrong:** a new leader waits 15 s for silent aggregators. The sites' reports end that wait after 2 to 3 s, and the others have work meanwhile. In the simulator, with 12 aggregators
+and 1,024 sites, the round of 68 s took only 2.1 to 3.5 s more than the capacity explains, at five times of loss from 10% to 90%.
+
+Real processes lost more, because acceptances lagged ([N430](bugs/N430-copies-behind-sites.md)). At the loss, 59% of the bytes had arrived and 21% of the sites were accepted. The simulator's link is fair
+by bytes, whereas `max_ingress` served whole reads in turn, so a small copy waited for the whole queue at each read. The live round's copies now pass that queue.
+
+1,800 sites of 1.2 MB on 9 aggregators in three domains, with `max_ingress` set for a round of 30 s, over loopback and tmpfs. Both versions take 31 s without a fault, and the capacity explains 36 to 38 s.
+The machine had a load average of 55 to 215, so the bytes are the better evidence. The last two pairs of runs alternated.
+
+| | Round, s | Bytes sent for each accepted one |
+|---|---|---|
+| Before | 47.8, 45.5, 45.9 | 1.17, 1.15, 1.19 |
+| Copies pass the queue | 40.3, 41.7, 45.2 | 1.06, 1.07, 1.07 |
+
+**Not measured.** An idle machine, and one whose 8 cores are the limit, where 0.6.0 took 108 s instead of 69. A link that is full without `max_ingress` gives copies no priority: their share then depends on TCP.
