@@ -57,6 +57,7 @@ A third of the aggregators and the leader freeze halfway. The lost capacity alon
 
 **The first guess was wrong:** a new leader waits 15 s for silent aggregators. The sites' reports end that wait after 2 to 3 s, and the others have work meanwhile. In the simulator, with 12 aggregators
 and 1,024 sites, the round of 68 s took only 2.1 to 3.5 s more than the capacity explains, at five times of loss from 10% to 90%.
+The guess held in one case: the new leader required reports from most of all uploading sites, although only an aggregator's range of sites dials it. It now counts that range.
 
 Real processes lost more, because acceptances lagged ([N430](bugs/N430-copies-behind-sites.md)). At the loss, 59% of the bytes had arrived and 21% of the sites were accepted. The simulator's link is fair
 by bytes, whereas `max_ingress` served whole reads in turn, so a small copy waited for the whole queue at each read. The live round's copies now pass that queue.

@@ -109,9 +109,11 @@ pub(super) fn exclude_unreachable_aggregators(
     let mut path_failures = collect_path_failures(records, aggregators, limits, now);
     for (index, aggregator) in aggregators.iterate_entries_mut() {
         let site_count = path_failures.get(&index).map_or(0, |failures| failures.site_ages_ms.len());
-        let expected_count =
-            aggregator.progress.as_ref().map_or(records.len(), |p| p.wait_report.expected_count as usize);
-        aggregator.is_unreachable_for_most_sites = 2 * site_count > expected_count;
+        // An aggregator that was lost with the previous leader has never reported its count.
+        let count_targeting_sites = || aggregator.site_range.clone().map_or(0, |range| records.range(range).count());
+        let reported_count = aggregator.progress.as_ref().map(|progress| progress.wait_report.expected_count as usize);
+        aggregator.is_unreachable_for_most_sites =
+            site_count > 0 && 2 * site_count > reported_count.unwrap_or_else(count_targeting_sites);
     }
     path_failures.retain(|&index, _| aggregators[index].can_own());
     let working_count = aggregators.count_matching(Aggregator::can_own);

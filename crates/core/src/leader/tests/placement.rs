@@ -341,6 +341,23 @@ fn spread_the_slices_of_a_silent_aggregator_as_soon_as_the_sites_miss_it_too() {
     assert_eq!(harness.count_slices(), std::array::from_fn::<_, 16, _>(|index| if index == 5 { 0 } else { 16 }));
 }
 
+/// Each aggregator serves 64 of the 300 sites at a time.
+#[test]
+fn move_the_slices_of_a_zone_that_was_lost_with_the_leader_as_soon_as_its_sites_miss_it() {
+    let mut harness = Harness::new(300, 6, 12);
+    harness.scripts.iter_mut().for_each(|script| script.progress.remaining_bytes = 1);
+    harness.start_round(None);
+    harness.scripts[..2].iter_mut().for_each(|script| script.is_silent = true);
+    harness.replace_leader();
+    harness.run_for(3000);
+    assert_eq!(harness.count_slices(), [2; 6]);
+    let unreachable = vec![get_name(0), get_name(1)];
+    let report = SiteReport { unreachable, reachable_count: 4, ..SiteReport::default() };
+    (1..=64).for_each(|site| _ = harness.poll_site(site, report.clone()));
+    harness.run_for(2 * REPORT_INTERVAL_MS);
+    assert_eq!(harness.count_slices(), [0, 0, 3, 3, 3, 3]);
+}
+
 #[test]
 fn rebalance_small_differences_late_in_the_round_and_noise_never() {
     for (speeds, expected) in [([0.85, 1.0, 1.0, 1.15], [7, 8, 8, 9]), ([0.93, 1.0, 1.0, 1.07], [8; 4])] {
