@@ -142,7 +142,8 @@ def test_distant_site_uploads_downloads_and_measures_its_paths(start_published_c
         link = ["bench-link", "--round-trip", "40ms", "--packet-loss", 0.005, "--", cluster.binary]
         return cluster.run_command(*link, *arguments, site=1).expect_success()
 
-    run_distant_command("submit", tmp_path / "1.npy", "--round", cluster.open_round(min_sites=1))
+    round_number = cluster.open_round(min_sites=1)
+    run_distant_command("submit", tmp_path / "1.npy", "--round", round_number, "--allow-unchanged")
     run_distant_command("fetch", tmp_path / "2.npy")
     assert_same_bits(np.load(tmp_path / "2.npy"), models[1])
     probes = [probe for probe in run_distant_command("doctor")["probes"] if "aggregator" in probe["node"]]
