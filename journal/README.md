@@ -25,6 +25,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Dividing the log among the slowest sites](log-shares.md)
 - [Summaries on a small or slow disk](summary-space.md)
 - [A sender limit that a stall has inflated](sender-limit.md)
+- [The start and the tail of a period](start-and-tail.md)
 - [Where the optimizer's step runs](server-optimizer.md)
 - [Model changes and frozen tensors](model-changes.md)
 
@@ -34,11 +35,14 @@ Each file records one design decision: the problem, the options with their numbe
 - [Fewer messages and one copy less at production's rates](batches.md)
 - [The CPU cost of streamed uploads](upload-cpu.md)
 - [Who hashes an upload, and what is left of a byte's cost](upload-hashing.md)
+- [A byte's way through the aggregator](receiver.md)
 - [Threads that follow the load](upload-threads.md)
 - [Stripes and round trips of a distant upload](upload-stripes.md)
 - [Uploads coded against the base round](upload-references.md)
 - [Which codecs](codecs.md)
 - [Narrow updates](narrow-updates.md)
+- [Narrow results](narrow-results.md)
+- [The CPU time of narrow rounds](narrow-costs.md)
 - [Postcard frames over TLS](transport.md)
 - [An extensible wire, and an update's identity](wire-and-digests.md)
 - [Allocator arenas](allocator-arenas.md)
@@ -55,6 +59,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Progress leases](progress-leases.md)
 - [Deadlines without blame](deadlines.md)
+- [One rule for slow sites](slow-sites.md)
 - [Outages of many sites](outages-of-sites.md)
 - [Rounds that do not wait for absent sites](quorum.md)
 - [Overload must not look like a fault](overload.md)
@@ -65,6 +70,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Stored results
 
 - [Copying a sum to its replica](copies.md)
+- [Third copies](third-copies.md)
 - [Failure domains and disk space](failure-domains.md)
 - [A failover happens whole or not at all](failover-space.md)
 - [Quarantine: no read deletes a sum](quarantine.md)
@@ -80,6 +86,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Restored coordinators and duplicate nodes](restored-coordinators.md)
 - [Settings as one map](settings-map.md)
 - [Operators, CA rotation and the gateway](keys-and-gateway.md)
+- [Roles, read access, cohorts and metrics](access-rules.md)
+- [The playbook](playbook.md)
 - [Processes and addresses of a local cluster](local-cluster.md)
 
 ## Sites
@@ -94,6 +102,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Python bindings](python-bindings.md)
 - [Sites with many ranks](ranks.md)
 - [The site loop](site-loop.md)
+- [The site loop's memory](site-memory.md)
+- [Error feedback](error-feedback.md)
 - [Does an iteration train what the site loop loaded?](trained-copies.md)
 
 ## Tests

@@ -33,6 +33,9 @@ The gain of 0.13 to 0.30 is mostly less than the hash. The additions took 0.05 l
 | XXH3 with a random secret | 0.08, twice | Its bound on collisions is not proven |
 | **GMAC** from AWS-LC | 0.04 twice, or 0.11 with AVX-512 masked | Chosen. A change that does not depend on the key keeps a tag only by chance |
 
+On an AMD EPYC without AVX-512, the figure for GMAC was wrong: it took 0.28 for each pass, and 203 of the sites' 1,440 CPU-seconds in `production-rate`. Masking AVX-512 on an Intel
+processor had kept its faster carry-less multiplication. **Untried:** NH, as in UMAC, before GMAC. It needs only integer multiplications and has a proven bound.
+
 - **A tag for each block, not each slice.** A resend or a mask reads single blocks, and a changed byte must be stopped before it leaves. That is 8 bytes for each block: 7 MB for 120 GB
   in blocks of 128 KiB. The ranks gather them, and the digest cache stores them with the key, as JSON of about 20 bytes each. Neither was run at that size.
 - **A changed block retracts the slice** with an invalid proof, for which aggregators of every release report bad data. Falling silent, as after a failed read, would hold the round for the
