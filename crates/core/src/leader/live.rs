@@ -8,6 +8,7 @@ use super::clock::Clock;
 use super::copies::iterate_digests;
 use super::site_monitor::SiteMonitor;
 use super::step::load_step_inputs;
+use super::targets::{Admission, update_site_ranges};
 use crate::chain::{Pass, build_chain};
 use crate::cluster::{Acceptance, ClusterState, Round, SliceCopies};
 use crate::failure_domain::find_independent_pair;
@@ -50,6 +51,7 @@ pub(super) struct LiveState {
     accepted_limit: Option<SiteId>,
     last_offer_at: u64,
     is_first_burst: bool,
+    admission: Admission,
     deadline_reviewed_at: u64,
     input_missing_since: Option<u64>,
     /// Since when a slice of an input has had no holder that is up, while two failure domains work.
@@ -87,6 +89,7 @@ impl LiveState {
             accepted_limit: round.get_accepted_limit(),
             last_offer_at: now,
             is_first_burst: !is_inherited,
+            admission: Admission::new(is_inherited, now),
             deadline_reviewed_at: now,
             input_missing_since: None,
             holders_down_since: None,
@@ -121,10 +124,21 @@ impl LiveState {
         }
     }
 
-    /// Returns the sites from which the site ranges are taken. In the first burst of offers these are the invited sites:
-    /// otherwise the earliest to offer would connect, only to be displaced by lower IDs a moment later.
-    pub fn select_connecting_sites<'a>(&'a self, round: &'a Round) -> &'a [SiteId] {
-        if self.is_first_burst { &round.invited } else { &self.uploading_sites }
+    /// In the first burst of offers the site ranges are taken from the invited sites: otherwise the earliest to offer would
+    /// connect, only to be displaced by lower IDs a moment later.
+    pub fn update_site_ranges(
+        &mut self,
+        round: &Round,
+        aggregators: &mut Aggregators,
+        now: u64,
+        changed_topics: &mut BTreeSet<Topic>,
+    ) {
+        let sites = if self.is_first_burst { &round.invited[..] } else { &self.uploading_sites[..] };
+        if round.members.is_empty() {
+            self.admission = Admission::new(self.is_inherited, now);
+        }
+        let last_admitted_site = self.admission.admit_sites(sites, aggregators, now);
+        update_site_ranges(aggregators, sites, last_admitted_site, changed_topics);
     }
 
     fn get_plan_inputs(round: &Round) -> (usize, u32, bool, u32) {

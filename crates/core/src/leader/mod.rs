@@ -369,11 +369,7 @@ impl Leader {
                 self.aggregators.mark_all_assignments_changed();
                 self.aggregators.is_inventory_changed = true;
             }
-            targets::update_site_ranges(
-                &mut self.aggregators,
-                live.select_connecting_sites(round),
-                &mut self.changed_topics,
-            );
+            live.update_site_ranges(round, &mut self.aggregators, now, &mut self.changed_topics);
             if live.is_inherited && !self.aggregators.is_any_unknown() {
                 live.is_inherited = false;
                 self.changed_topics.insert(Topic::SiteRanges);

@@ -630,3 +630,18 @@ fn connect_no_high_id_during_the_first_burst_of_offers() {
     harness.run_for(400);
     assert_eq!(count_targets(&mut harness), [2, 2]);
 }
+
+#[test]
+fn admit_a_burst_of_sites_as_the_earlier_ones_connect_or_after_a_timeout() {
+    let mut harness = Harness::new(1000, 2, 2);
+    harness.scripts.iter_mut().for_each(|script| script.resources.upload_connection_limit = 2000);
+    harness.start_round(None);
+    for (responsive_count, duration_ms, expected_count) in
+        [(0, 1000, 257), (200, 1000, 457), (0, 3000, 457), (0, 2000, 1000)]
+    {
+        harness.scripts.iter_mut().for_each(|script| script.progress.wait_report.responsive_count = responsive_count);
+        harness.run_for(duration_ms);
+        let admitted = (1..=1000).filter(|&site| !harness.poll_site(site, SiteReport::default()).targets.is_empty());
+        assert_eq!(admitted.collect::<Vec<_>>(), Vec::from_iter(1..=expected_count));
+    }
+}
