@@ -144,3 +144,32 @@ def test_no_pass_is_rebased_under_a_norm_limit(start_cluster, tmp_path, setting)
     cluster.run_command("site", "revoke", LOST_SITE).expect_success()
     workload.check_commit(cluster, round_number, submits)
     assert explain_round(cluster, round_number)["masked_bytes"] == 0
+
+
+@pytest.mark.parametrize("does_site_return", [False, True])
+def test_other_sites_resend_before_a_stalled_site_is_dropped(start_cluster, tmp_path, does_site_return):
+    """The aggregators work around a stalled site only in a round for which the ingress needs over 10 s."""
+    workload = Workload(tmp_path / "updates", range(1, 6), ELEMENT_COUNT)
+    cluster = start_cluster(workload.model_path, workload.sites, spool_limit="0B", site_timeout="5m")
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number, max_rate=workload.get_rate(16))
+
+    def wait_for_updates(key, update_count):
+        wait_until(
+            lambda: explain_round(cluster, round_number),
+            f"{key} of {update_count} updates",
+            lambda counts: counts[key] >= update_count * workload.update_bytes,
+        )
+
+    wait_for_updates("received_bytes", 2.5)
+    frozen = submits[LOST_SITE]
+    frozen.send_signal(signal.SIGSTOP)
+    wait_for_updates("resent_bytes", 1)
+    assert cluster.run_command("round", "show", round_number).expect_success()["refused"] == []
+    if does_site_return:
+        frozen.send_signal(signal.SIGCONT)
+    else:
+        cluster.run_command("site", "revoke", LOST_SITE).expect_success()
+        del submits[LOST_SITE]
+    workload.check_commit(cluster, round_number, submits)
+    frozen.kill()

@@ -25,6 +25,7 @@ pub struct Retention {
     /// The rounds of `hot_results` and `cold_results`.
     listed_rounds: RoundSet,
     live_names: HashSet<SumName>,
+    step_outputs: Vec<SumName>,
     live_round: Option<RoundId>,
     /// `None` before `apply_head`.
     restorable: Option<RestorableRounds>,
@@ -41,8 +42,14 @@ impl Retention {
         }
         self.cold_results = assignment.cold_results.iter().copied().collect();
         self.listed_rounds = self.hot_results.iter().chain(&self.cold_results).map(|name| name.round.0).collect();
+        self.step_outputs = assignment.step.iter().flat_map(|order| order.outputs.clone()).collect();
+        self.replace_live_names(live_names);
+    }
+
+    /// `live_names` comes from the fold engine.
+    pub fn replace_live_names(&mut self, live_names: HashSet<SumName>) {
         self.live_names = live_names;
-        self.live_names.extend(assignment.step.iter().flat_map(|order| &order.outputs));
+        self.live_names.extend(&self.step_outputs);
     }
 
     /// Allows the deletion of the results that `head` does not keep. Returns whether that changes anything.

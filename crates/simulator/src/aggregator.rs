@@ -72,7 +72,7 @@ pub(crate) struct Memory {
     verification_id: u64,
     verified_round: Option<RoundId>,
     pub cursor: AssignmentCursor,
-    retention: Retention,
+    pub retention: Retention,
     copy_orders: Vec<CopyOrder>,
     running_copies: BTreeSet<SumKey>,
     sequence: u64,
@@ -183,13 +183,11 @@ impl Simulation {
             (assignment.geometry.clone().or(memory.geometry.take()), assignment.step.clone());
         self.assign_fold(index, assignment.round.as_ref());
         self.delete_ordered_files(index, &assignment);
-        let Aggregator { disk, memory, .. } = &mut self.aggregators[index];
+        let memory = &mut self.aggregators[index].memory;
         let live_names = memory.fold.as_ref().map(|fold| fold.engine.get_live_names()).unwrap_or_default();
         memory.retention.apply_assignment(&assignment, live_names);
         (memory.cursor, memory.copy_orders) = (assignment.cursor, assignment.copies);
-        disk.quarantined_keys.retain(|key| !memory.retention.is_garbage(&key.name));
-        let garbage: Vec<_> = disk.sums.extract_if(.., |key, _| memory.retention.is_garbage(&key.name)).collect();
-        garbage.into_iter().for_each(|(key, _)| self.check_deletion(index, key));
+        self.delete_garbage(index);
         if ![0, self.aggregators[index].memory.verification_id].contains(&assignment.verification_id) {
             self.aggregators[index].memory.verification_id = assignment.verification_id;
             self.scrub_sums(index);
@@ -205,6 +203,13 @@ impl Simulation {
         }
         self.start_copies(index);
         self.send_report(index);
+    }
+
+    pub(crate) fn delete_garbage(&mut self, index: usize) {
+        let Aggregator { disk, memory, .. } = &mut self.aggregators[index];
+        disk.quarantined_keys.retain(|key| !memory.retention.is_garbage(&key.name));
+        let garbage: Vec<_> = disk.sums.extract_if(.., |key, _| memory.retention.is_garbage(&key.name)).collect();
+        garbage.into_iter().for_each(|(key, _)| self.check_deletion(index, key));
     }
 
     fn run_report_timer(&mut self, index: usize) {

@@ -118,8 +118,14 @@ impl Simulation {
     pub(crate) fn run_engine(&mut self, index: usize) {
         let now = self.get_engine_time();
         let Some(fold) = &mut self.aggregators[index].memory.fold else { return };
-        let round = fold.engine.get_round();
-        for action in fold.engine.poll_actions(now) {
+        let (round, live_names) = (fold.engine.get_round(), fold.engine.take_changed_live_names());
+        let actions = fold.engine.poll_actions(now);
+        if let Some(live_names) = live_names {
+            self.aggregators[index].memory.retention.replace_live_names(live_names);
+            self.delete_garbage(index);
+            self.statistics.suspect_change_count += 1;
+        }
+        for action in actions {
             self.start_action(index, round, action);
         }
         if self.workload.is_none() {

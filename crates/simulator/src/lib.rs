@@ -63,6 +63,8 @@ pub struct Statistics {
     pub drop_count: u64,
     pub slice_move_count: u64,
     pub rebased_row_count: u64,
+    /// How often a stalled site left or rejoined an aggregator's chain.
+    pub suspect_change_count: u64,
     pub spool_read_count: u64,
     pub discarded_sum_count: u64,
     pub surplus_deletion_count: u64,
@@ -108,6 +110,7 @@ impl std::iter::Sum for Statistics {
             drop_count: total.drop_count + run.drop_count,
             slice_move_count: total.slice_move_count + run.slice_move_count,
             rebased_row_count: total.rebased_row_count + run.rebased_row_count,
+            suspect_change_count: total.suspect_change_count + run.suspect_change_count,
             spool_read_count: total.spool_read_count + run.spool_read_count,
             discarded_sum_count: total.discarded_sum_count + run.discarded_sum_count,
             surplus_deletion_count: total.surplus_deletion_count + run.surplus_deletion_count,

@@ -8,7 +8,7 @@ use shardfold_core::geometry::VectorSpec;
 use shardfold_core::ids::SiteId;
 use shardfold_core::layout::{LaneType, Segment};
 use shardfold_core::settings::SpoolPolicy;
-use shardfold_simulator::predict::{Costs, Hardware, Scenario, predict_round};
+use shardfold_simulator::predict::{Costs, Hardware, Prediction, Scenario, predict_round};
 use shardfold_simulator::values::Distribution;
 use shardfold_simulator::workload::{NodeFault, SiteFault, SitePlan};
 
@@ -166,6 +166,44 @@ fn bound_the_cost_of_dropouts_and_absent_sites() {
         3 | 100 | 200 => site.fault = Some(SiteFault::Absent),
         _ => {}
     });
+}
+
+/// The 16 sites' links need 24 s for an update, and the site timeout is as long. Site 5 stalls after 18 s.
+fn predict_late_stall(fault: SiteFault) -> Prediction {
+    let mut scenario = build_scenario(SpoolPolicy::None, FAST_DISK_RATE, |_, site| site.uplink = Some(1_000_000));
+    scenario.sites.truncate(16);
+    scenario.sites[5].fault = Some(fault);
+    (scenario.hardware.ingress_rates, scenario.site_timeout) = (vec![5_000_000; 4], Duration::from_secs(24));
+    predict_round(&scenario)
+}
+
+/// A resend after the drop would end at 66 s.
+#[test]
+fn resend_during_the_site_timeout() {
+    let prediction = predict_late_stall(build_dropout(0.75));
+    assert!(prediction.round_seconds.is_some_and(|seconds| seconds < 52.0), "{prediction:?}");
+    assert!(prediction.accepted_count == 15 && prediction.sent_bytes_per_accepted_byte < 2.0, "{prediction:?}");
+}
+
+/// A resend of all rows after the site's return would end at 57 s.
+#[test]
+fn keep_the_sealed_sums_for_a_suspect_that_returns() {
+    let (after_bytes, duration) = (UPDATE_BYTES * 3 / 4, Duration::from_secs(15));
+    for fault in [SiteFault::Stall { after_bytes, duration }, SiteFault::Restart { after_bytes, duration }] {
+        let prediction = predict_late_stall(fault);
+        assert!(prediction.round_seconds.is_some_and(|seconds| seconds < 48.0), "{prediction:?}");
+        assert!(prediction.accepted_count == 16 && prediction.sent_bytes_per_accepted_byte > 1.2, "{prediction:?}");
+    }
+}
+
+/// Each site's one uplink queue leaves an aggregator's credit unanswered for seconds.
+#[test]
+fn suspect_no_site_that_is_only_slow() {
+    let mut scenario = build_scenario(SpoolPolicy::None, FAST_DISK_RATE, |_, site| site.uplink = Some(100_000));
+    scenario.sites.truncate(32);
+    scenario.site_timeout = Duration::from_secs(30);
+    let prediction = predict_round(&scenario);
+    assert!(prediction.accepted_count == 32 && prediction.sent_bytes_per_accepted_byte < 1.2, "{prediction:?}");
 }
 
 #[test]

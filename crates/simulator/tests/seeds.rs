@@ -36,6 +36,7 @@ fn keep_promises_and_recover_under_random_faults() {
         other.overtime_drop_count,
         other.overload_count,
         other.speed_move_count,
+        other.suspect_change_count,
         other.grace_offer_count,
         other.cold_round_count,
         other.archived_round_count,

@@ -27,7 +27,11 @@ pub fn update_state<T>(node: &Arc<Node>, change: impl FnOnce(&mut State) -> T) -
     let mut state = node.state.lock();
     let result = change(&mut state);
     loop {
-        let State { round, index, .. } = &mut *state;
+        let State { round, index, retention, .. } = &mut *state;
+        if let Some(live_names) = round.as_mut().and_then(|round| round.fold.take_changed_live_names()) {
+            retention.replace_live_names(live_names);
+            index.delete_garbage(|name| retention.is_garbage(name));
+        }
         let jobs = round.as_mut().map(|round| start_actions(node, round, index)).unwrap_or_default();
         if index.has_changes() {
             node.report_signal.notify_one();

@@ -62,8 +62,8 @@ impl<B: Clone> Intake<B> {
             stream.is_refill_due = false;
             self.streams.push(stream);
         }
+        context.log.retain_summaries(|id| context.chain.is_segment_live(id));
         for ended in ended_streams.into_iter().chain(previous) {
-            context.log.discard_entries(LogKey::Summaries(ended.id));
             self.transfer_blocks(context, ended);
         }
     }
@@ -134,10 +134,11 @@ impl<B: Clone> Intake<B> {
         }
     }
 
-    /// Returns whether the segment is still on the chain. `row` is set for a job that only summarized.
+    /// Returns whether the segment still expects the summary. `row` is set for a job that only summarized.
     pub fn finish_summary(&mut self, id: SegmentId, row: Option<Row>) -> bool {
-        let index = self.streams.binary_search_by_key(&id, |stream| stream.id);
-        index.map(|index| self.streams[index].summarizing_rows.retain(|&other| Some(other) != row)).is_ok()
+        let Ok(index) = self.streams.binary_search_by_key(&id, |stream| stream.id) else { return false };
+        // A segment that was suspended during the job has a new stream, which needs the row again.
+        row.is_none_or(|row| self.streams[index].summarizing_rows.extract_if(.., |other| *other == row).count() > 0)
     }
 
     /// Unless the first unfinished pass waits for its own sites or for the disk, frees what the other passes' rows and their

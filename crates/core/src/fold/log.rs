@@ -373,6 +373,12 @@ impl<B> Log<B> {
         self.release_entries(key.is_input(), runs.into_iter().flat_map(|run| run.positions));
     }
 
+    pub fn retain_summaries(&mut self, is_kept: impl Fn(SegmentId) -> bool) {
+        let is_discarded = |key: &LogKey| matches!(*key, LogKey::Summaries(segment) if !is_kept(segment));
+        let keys = self.entries.keys().copied().take_while(|key| !key.is_input());
+        Vec::from_iter(keys.filter(is_discarded)).into_iter().for_each(|key| self.discard_entries(key));
+    }
+
     /// A file has entries of all sites that were sending, so discarding one site's would free no space.
     fn discard_last_input_file(&mut self) {
         let inputs = self.entries.range_mut(LogKey::Inputs(SiteId(0))..);

@@ -78,12 +78,34 @@ pub(super) struct Chain {
     pub max_pass_size: usize,
     pub max_segment_size: usize,
     group_indexes: HashMap<SumName, u32>,
+    /// While there are suspects: the names and segments of the chain that contains them.
+    suspended_names: HashSet<SumName>,
+    suspended_segments: Vec<Segment>,
     next_serial: u64,
     is_merged: bool,
 }
 
 impl Chain {
-    pub fn rebuild(&mut self, members: &Members, assignment: &RoundAssignment, limits: &Limits) {
+    /// The passes and segments are those that would remain if the `suspects` were dropped.
+    pub fn rebuild(&mut self, members: &Members, suspects: &[SiteId], assignment: &RoundAssignment, limits: &Limits) {
+        let mut previous = std::mem::take(&mut self.segments);
+        previous.append(&mut self.suspended_segments);
+        previous.sort_by_key(|segment| segment.id);
+        self.build_passes(members, assignment, limits, &previous);
+        self.suspended_names.clear();
+        if !suspects.is_empty() {
+            self.suspended_names.extend(self.group_indexes.keys());
+            self.suspended_segments = std::mem::take(&mut self.segments);
+            previous.extend(self.suspended_segments.iter().cloned());
+            previous.sort_by_key(|segment| segment.id);
+            let mut members = members.clone();
+            suspects.iter().for_each(|site| members.get_mut(site).expect("a suspect has offered").is_dropped = true);
+            self.build_passes(&members, assignment, limits, &previous);
+        }
+    }
+
+    /// `previous` is in ID order.
+    fn build_passes(&mut self, members: &Members, assignment: &RoundAssignment, limits: &Limits, previous: &[Segment]) {
         let (shape, accepted_group_count) = (&assignment.shape, assignment.accepted_group_count);
         self.first_undecided_group = assignment.undecided_groups.first().map(|(index, _)| *index);
         self.passes = build_chain(shape, members, &[]);
@@ -100,13 +122,19 @@ impl Chain {
         }
 
         let cohorts = members.values().filter_map(|member| member.offer.min_cohort).map(|count| count.get().into());
-        self.cut_segments(members, assignment, cohorts.fold(limits.min_masked_site_count, u64::max));
+        self.cut_segments(members, assignment, cohorts.fold(limits.min_masked_site_count, u64::max), previous);
         self.group_indexes = self.passes.iter().map(|pass| (pass.name, pass.group_index)).collect();
         self.max_pass_size = self.passes.iter().map(|pass| pass.sites.len()).fold(self.max_pass_size, usize::max);
     }
 
     /// A segment keeps its ID for as long as it has the same sites.
-    fn cut_segments(&mut self, members: &Members, assignment: &RoundAssignment, min_masked_site_count: u64) {
+    fn cut_segments(
+        &mut self,
+        members: &Members,
+        assignment: &RoundAssignment,
+        min_masked_site_count: u64,
+        previous: &[Segment],
+    ) {
         let shape = &assignment.shape;
         let weights = compute_effective_weights(members);
         let anonymous_weight =
@@ -114,7 +142,6 @@ impl Chain {
         let mean_weight = self.passes.last().map_or(0, |pass| pass.total_weight / members.len() as u64);
         let (mut weights, mut max_weight, mut first_site_index) = (weights.into_iter().peekable(), 0, 0);
         let (mut undecided_groups, mut absent_weight) = (assignment.undecided_groups.iter().peekable(), 0);
-        let previous = std::mem::take(&mut self.segments);
         for pass in &self.passes {
             let is_earlier = |group: &Group| pass.sites.first().is_none_or(|(site, _)| group.last_site < *site);
             let mut preceding_weight = pass.total_weight - add_weights(&pass.sites);
@@ -135,8 +162,8 @@ impl Chain {
                     let is_maskable = !assignment.is_norm_checked
                         && site_count as u64 >= min_masked_site_count
                         && preceding_weight >= min_masked_site_count.saturating_mul(max_weight).max(1);
-                    let unchanged =
-                        previous.get(index).filter(|old| old.sites == sites && (is_maskable || !old.is_maskable));
+                    let mut candidates = previous[index..].iter().take_while(|old| old.id.first_site == first_site);
+                    let unchanged = candidates.find(|old| old.sites == sites && (is_maskable || !old.is_maskable));
                     self.next_serial += 1;
                     self.segments.push(Segment {
                         id: unchanged.map_or(SegmentId { first_site, serial: self.next_serial }, |old| old.id),
@@ -189,11 +216,23 @@ impl Chain {
     }
 
     pub fn get_live_names(&self) -> HashSet<SumName> {
-        self.group_indexes.keys().copied().chain(self.accepted_checkpoint).collect()
+        self.group_indexes.keys().chain(&self.suspended_names).copied().chain(self.accepted_checkpoint).collect()
     }
 
     pub fn is_live(&self, name: &SumName) -> bool {
-        self.group_indexes.contains_key(name) || self.accepted_checkpoint == Some(*name)
+        self.group_indexes.contains_key(name)
+            || self.suspended_names.contains(name)
+            || self.accepted_checkpoint == Some(*name)
+    }
+
+    /// Returns whether `name` is only on the chain that contains the suspects.
+    pub fn is_suspended(&self, name: &SumName) -> bool {
+        self.suspended_names.contains(name) && !self.group_indexes.contains_key(name)
+    }
+
+    pub fn is_segment_live(&self, id: SegmentId) -> bool {
+        let contains_id = |segments: &[Segment]| segments.binary_search_by_key(&id, |segment| segment.id).is_ok();
+        contains_id(&self.segments) || contains_id(&self.suspended_segments)
     }
 
     pub fn find_pass_by_name(&self, name: &SumName) -> Option<&Pass> {

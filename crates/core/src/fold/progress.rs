@@ -163,5 +163,14 @@ fn list_demands<B>(context: &Context<B>, snapshot: &Snapshot) -> Vec<Demand> {
             }
         }
     }
+    for state in &context.sites.suspects {
+        let index = demands.partition_point(|demand| demand.site < state.id);
+        demands[index..].iter_mut().for_each(|demand| demand.member_index += 1);
+        let member_index = context.sites.states.partition_point(|other| other.id < state.id)
+            + context.sites.suspects.partition_point(|other| other.id < state.id);
+        let unsent_count = snapshot.row_count.saturating_sub(state.received_count as usize);
+        let (is_connected, remaining_bytes) = (state.is_connected(), count_bytes(context, snapshot, unsent_count));
+        demands.insert(index, Demand { site: state.id, member_index, is_connected, is_awaited: true, remaining_bytes });
+    }
     demands
 }

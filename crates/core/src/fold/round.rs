@@ -1,5 +1,7 @@
 //! The interface of the fold: events in, actions out.
 
+mod suspects;
+
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,6 +72,7 @@ pub struct RoundFold<B> {
     /// As in the last `Load`.
     log_capacity_bytes: u64,
     starved_tick_count: u32,
+    have_live_names_changed: bool,
 }
 
 impl<B: Clone> RoundFold<B> {
@@ -125,6 +128,7 @@ impl<B: Clone> RoundFold<B> {
             disk_bytes: u64::MAX,
             log_capacity_bytes: 0,
             starved_tick_count: 0,
+            have_live_names_changed: false,
         }
     }
 
@@ -153,7 +157,8 @@ impl<B: Clone> RoundFold<B> {
 
     /// Returns the credit that connected sites hold for whole blocks. Masked lanes need no buffer.
     pub fn count_requested_blocks(&self) -> usize {
-        let connected = self.context.sites.states.iter().filter(|state| state.is_connected());
+        let sites = &self.context.sites;
+        let connected = sites.states.iter().chain(&sites.suspects).filter(|state| state.is_connected());
         connected.map(|state| state.credit.get_block_count()).sum()
     }
 
@@ -273,6 +278,7 @@ impl<B: Clone> RoundFold<B> {
         self.scheduler.handle_tick(&mut self.context, load, self.progress.get_uploaded_bytes());
         self.context.is_schedule_due = true;
         self.update_schedule();
+        self.add_suspect();
         let Self { context, sums, snapshot, .. } = self;
         self.progress.handle_tick(context, sums.is_disk_busy(context), snapshot, &self.scheduler, load);
         context.sites.close_surplus_connections(context.limits.upload_connection_limit, snapshot.target_sites.as_ref());
@@ -287,36 +293,24 @@ impl<B: Clone> RoundFold<B> {
 
     pub fn handle_assignment(&mut self, assignment: &RoundAssignment) {
         let applied = Some(RoundAssignment { changed_members: Vec::new(), ..assignment.clone() });
+        let previous = std::mem::replace(&mut self.assignment, applied);
         // Most assignments change only the copy orders.
-        if std::mem::replace(&mut self.assignment, applied) != self.assignment || !assignment.changed_members.is_empty()
-        {
+        if previous != self.assignment || !assignment.changed_members.is_empty() {
             self.members.extend(assignment.changed_members.iter().copied());
             self.scheduler.member_count = self.members.len();
             self.scheduler.dropped_count = self.members.values().filter(|member| member.is_dropped).count();
             let context = &mut self.context;
-            context.chain.rebuild(&self.members, assignment, &context.limits);
-            context.sealed.extend(context.unmeasured.drain());
-            context.sealed.retain(|key, _| context.chain.is_live(&key.name));
-            let offers = context.chain.passes.iter().flat_map(|pass| pass.sites.iter().copied());
-            let is_dropped = |site| self.members[&site].is_dropped && !self.shape.kind.is_publish();
-            for state in context.sites.states.iter().filter(|state| is_dropped(state.id)) {
-                self.drop_history.record_drop(state.id, state.received_count);
-            }
-            for site in context.sites.replace_sites(offers, &self.drop_history, &context.memory, context.now) {
-                context.log.discard_entries(LogKey::Inputs(site));
-            }
             if assignment.is_norm_checked && !context.is_norm_checked {
                 self.sums.slices.values_mut().for_each(|fold| _ = fold.discard_tasks(context, |_| true));
             }
             context.is_norm_checked = assignment.is_norm_checked;
-            context.memory.fit_chain(&context.chain, &context.geometry);
             self.sums.assign_slices(context, &assignment.slices);
             let lanes = || assignment.slices.iter().map(|&slice| context.geometry.get_slice_lanes(slice));
             self.lane_count = lanes().map(|lanes| get_length(&lanes) as u64).sum();
             context.share_bytes =
                 lanes().map(|lanes| get_length(&context.geometry.get_input_range(lanes)) as u64).sum();
-            self.divide_disk_space();
-            self.context.is_rewind_due = true;
+            let suspects = self.list_remaining_suspects(previous.as_ref(), assignment);
+            self.rebuild_chain(&suspects);
         }
         for (&slice, expected) in assignment.slices.iter().zip(&assignment.checkpoint_digests) {
             if let Some(key) = self
@@ -337,6 +331,26 @@ impl<B: Clone> RoundFold<B> {
         }
     }
 
+    /// `suspects` are pending sites.
+    fn rebuild_chain(&mut self, suspects: &[SiteId]) {
+        let (context, assignment) = (&mut self.context, self.assignment.as_ref().expect("an assignment is applied"));
+        context.chain.rebuild(&self.members, suspects, assignment, &context.limits);
+        context.sealed.extend(context.unmeasured.drain());
+        context.sealed.retain(|key, _| context.chain.is_live(&key.name));
+        context.sites.replace_suspects(suspects);
+        let offers = context.chain.passes.iter().flat_map(|pass| pass.sites.iter().copied());
+        let is_dropped = |site| self.members[&site].is_dropped && !self.shape.kind.is_publish();
+        for state in context.sites.states.iter().filter(|state| is_dropped(state.id)) {
+            self.drop_history.record_drop(state.id, state.received_count);
+        }
+        for site in context.sites.replace_sites(offers, &self.drop_history, &context.memory, context.now) {
+            context.log.discard_entries(LogKey::Inputs(site));
+        }
+        context.memory.fit_chain(&context.chain, &context.geometry);
+        self.divide_disk_space();
+        self.context.is_rewind_due = true;
+    }
+
     /// Sets the disk space that this round's sums and spool may take, what they hold already included.
     pub fn handle_disk_space(&mut self, disk_bytes: u64) {
         let previous_count = self.context.chain.runnable_group_count;
@@ -351,13 +365,14 @@ impl<B: Clone> RoundFold<B> {
     /// Summaries also take reserved space, and give it back as the disk fills.
     fn divide_disk_space(&mut self) {
         let required_bytes = self.count_required_disk_bytes();
+        let disk_bytes = self.disk_bytes.saturating_sub(self.count_suspended_bytes());
         let Context { chain, log, limits, memory, sites, is_rewind_due, share_bytes, .. } = &mut self.context;
-        let (affordable_count, sum_bytes) = chain.fit_sums(4 * self.lane_count, self.disk_bytes);
+        let (affordable_count, sum_bytes) = chain.fit_sums(4 * self.lane_count, disk_bytes);
         chain.runnable_group_count =
             affordable_count.min(self.assignment.as_ref().map_or(0, |a| a.runnable_group_count));
         let has_log = memory.step_block_count > 0 && !self.sums.has_disk_failed;
         let (unreserved_bytes, capacity_bytes) =
-            if has_log { (self.disk_bytes.saturating_sub(sum_bytes), self.log_capacity_bytes) } else { (0, 0) };
+            if has_log { (disk_bytes.saturating_sub(sum_bytes), self.log_capacity_bytes) } else { (0, 0) };
         // The next checkpoint and its replica evict nothing, and leave as much space again for a burst of copies.
         let compute_limit = |headroom_bytes| capacity_bytes.saturating_sub(headroom_bytes).max(unreserved_bytes);
         log.byte_limit = compute_limit(required_bytes);
@@ -394,7 +409,7 @@ impl<B: Clone> RoundFold<B> {
 
     /// A newer connection replaces the site's current one. Fails unless the site is offered and undecided.
     pub fn handle_connected(&mut self, site: SiteId) -> Result<()> {
-        let Some(index) = self.context.sites.find_index(site) else {
+        let Some(index) = self.activate_site(site) else {
             let message = format!("round {} has no pending offer of site {site} on this aggregator", self.shape.round);
             return Err(Error::new(ErrorCode::Unavailable, message));
         };
@@ -441,8 +456,8 @@ impl<B: Clone> RoundFold<B> {
     where
         B: BlockBuffer,
     {
+        let Some(index) = self.activate_site(site) else { return false };
         let Self { context, sums, intake, progress, .. } = self;
-        let Some(index) = context.sites.find_index(site) else { return false };
         (context.now, self.starved_tick_count) = (context.now.max(now), 0);
         context.sites.record_reply(index, context.now);
         let state = &mut context.sites.states[index];

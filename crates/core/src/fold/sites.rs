@@ -40,11 +40,14 @@ struct SliceInput {
 pub(super) struct Sites {
     /// In ID order.
     pub states: Vec<SiteState>,
+    /// The stalled sites that the chain omits as if they were dropped, in ID order. They keep their credit.
+    pub suspects: Vec<SiteState>,
     /// What is to be sent, in order.
     pub commands: Vec<(SiteId, UploadCommand)>,
-    /// The replies since the scheduler last took these values, and the sum of the silences that they ended.
+    /// The replies since the scheduler last took these values, and the sum and the longest of the silences that they ended.
     pub reply_count: u32,
     pub reply_silence: Duration,
+    pub max_reply_silence: Duration,
     /// When a site last connected for the first time.
     pub admitted_at: Duration,
     /// Those of `states`, which is too large to search for each block.
@@ -65,6 +68,8 @@ pub(super) struct SiteState {
     pub fault: Option<String>,
     /// It is cleared once a spooled block of the site, or of two sites of its pass, was wrong.
     pub can_spool: bool,
+    /// No site becomes a suspect twice, so one that is only slow discards little work.
+    pub has_been_suspect: bool,
     pub meter: SiteMeter,
     /// Each row before this one is unneeded, requested, in memory or in the log.
     pub unrequested_start: Row,
@@ -206,7 +211,25 @@ impl Sites {
     }
 
     pub fn find_state(&mut self, site: SiteId) -> Option<&mut SiteState> {
-        self.find_index(site).map(|index| &mut self.states[index])
+        match self.find_index(site) {
+            Some(index) => Some(&mut self.states[index]),
+            None => self.suspects.iter_mut().find(|state| state.id == site),
+        }
+    }
+
+    pub fn list_suspects(&self) -> Vec<SiteId> {
+        self.suspects.iter().map(|state| state.id).collect()
+    }
+
+    /// Moves the pending sites between `states` and `suspects`.
+    pub fn replace_suspects(&mut self, suspects: &[SiteId]) {
+        if !self.suspects.is_empty() || !suspects.is_empty() {
+            self.states.append(&mut self.suspects);
+            self.states.sort_by_cached_key(|state| state.id);
+            self.suspects.extend(self.states.extract_if(.., |state| suspects.contains(&state.id)));
+            self.suspects.iter_mut().for_each(|state| state.has_been_suspect = true);
+            self.ids = self.states.iter().map(|state| state.id).collect();
+        }
     }
 
     /// Makes `offers`, which are in ID order, the pending sites. Returns those that no longer are.
@@ -234,6 +257,7 @@ impl Sites {
                 round_trip: None,
                 fault: None,
                 can_spool: true,
+                has_been_suspect: false,
                 meter: SiteMeter::default(),
                 unrequested_start: 0,
                 resend_start: 0,
@@ -314,6 +338,7 @@ impl Sites {
         let silence = self.states[index].get_silence(now);
         self.reply_count += u32::from(!silence.is_zero());
         self.reply_silence += silence;
+        self.max_reply_silence = self.max_reply_silence.max(silence);
         self.states[index].replied_at = now;
     }
 }

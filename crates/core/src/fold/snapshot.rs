@@ -30,6 +30,7 @@ pub(super) struct Snapshot {
     pub undecided_count: usize,
     /// The sites that the leader tells to connect, from the first needed one on.
     pub target_sites: Option<RangeInclusive<SiteId>>,
+    pub suspect_count: usize,
 }
 
 pub(super) struct PassStatus {
@@ -38,6 +39,8 @@ pub(super) struct PassStatus {
     pub segments: Range<usize>,
     pub unstarted_row_count: usize,
     pub unwritten_row_count: usize,
+    /// The started rows of its unsealed sums, which a change of the chain discards.
+    pub unsealed_row_count: usize,
     pub is_runnable: bool,
     /// A site of this pass or of an earlier one can still offer.
     pub expects_offers: bool,
@@ -69,6 +72,8 @@ pub(super) struct SiteStatus {
     pub is_probing: bool,
     pub can_prefetch: bool,
     pub can_spool: bool,
+    /// It has delivered some but not all of its blocks, so any chain that contains it needs it. It has not been a suspect.
+    pub can_become_suspect: bool,
     pub logged_count: usize,
     /// The time that its link needs for a block.
     pub block_seconds: Option<f64>,
@@ -91,6 +96,7 @@ pub(super) fn take_snapshot<B: Clone>(context: &mut Context<B>, sums: &Sums<B>, 
         input_block_limit: context.log.input_byte_limit as f64 / block_bytes,
         lane_block_count: (transit.capacity + masked_lanes.get_used_count()).saturating_sub(transit.get_used_count()),
         undecided_count: context.chain.undecided_count,
+        suspect_count: context.sites.suspects.len(),
         has_input_space: context.log.has_input_space(transit.get_used_count() + 1, &context.memory),
         sites: Vec::with_capacity(context.sites.states.len()),
         ..Snapshot::default()
@@ -139,6 +145,10 @@ pub(super) fn take_snapshot<B: Clone>(context: &mut Context<B>, sums: &Sums<B>, 
                 is_probing,
                 can_prefetch: unrequested_row.is_some() && can_spool,
                 can_spool,
+                can_become_suspect: (1..row_count).contains(&(state.received_count as usize))
+                    && !state.has_been_suspect
+                    && state.fault.is_none()
+                    && !context.is_norm_checked,
                 logged_count: context.log.count_entries(LogKey::Inputs(state.id)),
                 block_seconds: state.meter.get_block_seconds(),
                 silence: match state.disconnected_at {
@@ -170,6 +180,11 @@ pub(super) fn take_snapshot<B: Clone>(context: &mut Context<B>, sums: &Sums<B>, 
                 pass.segments.clone().all(|index| snapshot.segments[index].sites.end <= end_index);
         }
     }
+    // There are suspects only while all sites fit the connection limit.
+    if let Some(suspect) = sites.suspects.first() {
+        let first_site = snapshot.target_sites.as_ref().map_or(suspect.id, |sites| suspect.id.min(*sites.start()));
+        snapshot.target_sites = Some(first_site..=SiteId(u64::MAX));
+    }
     snapshot
 }
 
@@ -180,14 +195,16 @@ fn describe_passes<B: Clone>(context: &Context<B>, sums: &Sums<B>, intake: &Inta
         segments: chain.get_segment_range(pass.group_index),
         unstarted_row_count: rows.count_rows(0..Row::MAX),
         unwritten_row_count: rows.count_rows(0..Row::MAX),
+        unsealed_row_count: 0,
         is_runnable: pass.group_index < chain.runnable_group_count,
         expects_offers: chain.first_undecided_group.is_some_and(|index| index <= pass.group_index),
         are_sites_targeted: true,
     };
     let mut passes: Vec<_> = chain.passes.iter().zip(&intake.unsummed_rows).map(describe_pass).collect();
     for (&group_index, task) in sums.slices.values().flat_map(|fold| &fold.tasks) {
-        passes[chain.count_passes_before(group_index)].unwritten_row_count +=
-            (task.get_next_block() - task.written_count) as usize;
+        let pass = &mut passes[chain.count_passes_before(group_index)];
+        pass.unwritten_row_count += (task.get_next_block() - task.written_count) as usize;
+        pass.unsealed_row_count += task.get_next_block() as usize;
     }
     passes
 }

@@ -5,6 +5,7 @@
 
 mod rates;
 mod spool;
+mod suspects;
 mod windows;
 
 use std::time::Duration;
@@ -14,7 +15,7 @@ use self::rates::{RateMeter, Rates, Sample};
 use self::spool::divide_log;
 pub(super) use self::windows::Windows;
 use self::windows::{count_blocks_in_flight, size_windows};
-use super::snapshot::{PassStatus, SegmentStatus, Snapshot};
+use super::snapshot::{PassStatus, SegmentStatus, SiteStatus, Snapshot};
 use super::{Context, Limits, Load};
 use crate::settings::SpoolPolicy;
 
@@ -35,6 +36,8 @@ const DROP_RATE_UPDATE_COUNT: f64 = 100.0;
 const LONG_ROUND_SECONDS: f64 = 10.0;
 /// Passes wait this long for an offer, a connection or a block before they work around it.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The peak silence falls by this many seconds in each second.
+const PEAK_SILENCE_DECAY: f64 = 0.05;
 /// A disk that needs longer for a full write queue counts as slow for a multiple of that time, which doubles each time.
 const SLOW_WRITE_DURATION: Duration = Duration::from_millis(400);
 
@@ -79,6 +82,8 @@ pub(super) struct Grants {
     /// The transit memory for masked lanes.
     pub lane_block_count: usize,
     pub keeps_estimates: bool,
+    /// A stalled site that the chain should omit before the leader drops it.
+    pub suspect_index: Option<usize>,
 }
 
 /// What a segment does once it is its turn.
@@ -134,6 +139,8 @@ pub(super) struct Scheduler {
     slow_disk_factor: u32,
     /// The mean time for which a site leaves its credit unanswered.
     usual_silence: Duration,
+    /// The longest such time that a reply has ended. It decays.
+    peak_silence_seconds: f64,
     /// From the last grants: the shares per second of the median segment, and whether the limit held any back.
     median_pace: f64,
     is_limited: bool,
@@ -159,6 +166,7 @@ impl Scheduler {
             slow_disk_until: Duration::ZERO,
             slow_disk_factor: 4,
             usual_silence: Duration::ZERO,
+            peak_silence_seconds: 0.0,
             median_pace: 0.0,
             is_limited: false,
             has_been_limited: false,
@@ -188,6 +196,8 @@ impl Scheduler {
         {
             self.usual_silence = (7 * self.usual_silence + silence.min(self.get_stall_timeout())) / 8;
         }
+        self.peak_silence_seconds = (self.peak_silence_seconds - PEAK_SILENCE_DECAY * seconds)
+            .max(std::mem::take(&mut sites.max_reply_silence).as_secs_f64());
         let delay = std::mem::take(&mut context.log.overflow_delay);
         if delay > SLOW_WRITE_DURATION && !self.is_disk_slow() {
             self.slow_disk_factor = self.slow_disk_factor.saturating_mul(2);
@@ -219,11 +229,13 @@ impl Scheduler {
         STALL_TIMEOUT + 4 * self.usual_silence
     }
 
-    /// TCP needs several round trips to start, or to recover from a loss.
+    /// Returns a positive time for a stalled site. TCP needs several round trips to start, or to recover from a loss.
+    fn compute_stall_seconds(&self, site: &SiteStatus) -> f64 {
+        site.silence.as_secs_f64() - (self.get_stall_timeout().as_secs_f64() + 4.0 * site.round_trip_seconds)
+    }
+
     fn is_stalled(&self, snapshot: &Snapshot, segment: &SegmentStatus) -> bool {
-        let timeout_seconds = self.get_stall_timeout().as_secs_f64();
-        let mut sites = snapshot.sites[segment.sites.clone()].iter();
-        sites.any(|site| site.silence.as_secs_f64() > timeout_seconds + 4.0 * site.round_trip_seconds)
+        snapshot.sites[segment.sites.clone()].iter().any(|site| self.compute_stall_seconds(site) > 0.0)
     }
 
     pub fn compute_grants(&mut self, snapshot: &Snapshot) -> Grants {
@@ -276,6 +288,7 @@ impl Scheduler {
             self.limits.batch_block_count,
             block_rate,
         );
+        grants.suspect_index = self.select_suspect(snapshot, unsent_count);
         grants
     }
 

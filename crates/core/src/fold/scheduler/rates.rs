@@ -55,6 +55,7 @@ pub struct RateMeter {
     pub peak_rate: f64,
     sender_rate: f64,
     interval: Sample,
+    pub has_spare_capacity: bool,
     has_shortfall: bool,
     /// Of the sites that are ahead of their segments, the fraction that waits so that slower ones get the ingress.
     pub waiting_fraction: f64,
@@ -160,6 +161,7 @@ impl RateMeter {
         self.peak_rate = self.peak_rate.max(rate.min(previous_rate));
         rates.capacity = rates.capacity.max(rate.min(previous_rate));
         let has_spare_capacity = rate.max(previous_rate) < FULL_UTILIZATION * rates.capacity;
+        self.has_spare_capacity = has_spare_capacity;
         let excess = rate / rates.capacity.max(1.0) - FULL_UTILIZATION;
         if !is_growing {
             self.waiting_fraction = (self.waiting_fraction + excess).clamp(0.0, 1.0);
