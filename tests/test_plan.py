@@ -41,6 +41,25 @@ def test_names_a_remedy_when_the_round_does_not_close():
     assert plan["remedies"][0]["period_seconds"] < 120
 
 
+def test_suggests_narrow_updates_and_staleness():
+    options = f"{HARDWARE} --uplink 500KB/s --training-time 10s --period 30s"
+    periods = {remedy["change"]: remedy["period_seconds"] for remedy in run_plan(options)[1]["remedies"]}
+    for flags in ("--update-dtype bf16 --result-dtype bf16", "--max-staleness 1"):
+        (seconds,) = [seconds for change, seconds in periods.items() if flags in change]
+        assert seconds == run_plan(f"{options} {flags} --values deltas")[1]["period_seconds"]
+
+
+def test_finds_the_fewest_aggregators_for_a_period():
+    options = "--sites 128 --update-size 8MB --max-ingress 10MB/s --no-compression --uplink 2MB/s"
+    fewest = run_plan(f"{options} --aggregators 4 --period 20s --find-aggregators")[1]["fewest_aggregators"]
+    counts = (fewest["aggregator_count"], fewest["aggregator_count"] - 1)
+    periods = [run_plan(f"{options} --aggregators {count}")[1]["period_seconds"] for count in counts]
+    assert fewest["period_seconds"] == periods[0] <= 20 < periods[1]
+    # One site's download and upload take 8 s.
+    exit_code, plan = run_plan(f"{options} --aggregators 32 --period 7s --find-aggregators")
+    assert (exit_code, plan["fewest_aggregators"]) == (0, None)
+
+
 @pytest.mark.parametrize(
     ("options", "expected"),
     [

@@ -13,7 +13,7 @@ const FULL_SCALED_DOWN_UPDATE_BYTES: f64 = 480e6;
 /// `production-rate` runs at about a fifth of its full length unless `--update-size` is given.
 const DEFAULT_RATE_UPDATE_BYTES: u64 = 384_000_000;
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[command(next_help_heading = "Reference workload")]
 pub struct PresetArguments {
     /// Take every option that is not given from a reference workload

@@ -21,7 +21,7 @@ use crate::commands::optimizer::build_variant_parser;
 /// `--round-trip-spread` gives this many round trips, because the sites of a process or a machine share one.
 const ROUND_TRIP_COUNT: u32 = 7;
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[command(next_help_heading = "Sites")]
 #[group(id = "site_options")]
 pub struct Workload {
@@ -189,7 +189,7 @@ impl Workload {
 }
 
 /// How the aggregators' rates differ from `--max-ingress` and `--max-egress`.
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct AggregatorSpeeds {
     /// Give aggregator-0 this fraction of --max-ingress and --max-egress
     #[arg(long, value_name = "FRACTION", value_parser = parse_fraction, requires = "max_ingress")]
@@ -208,7 +208,7 @@ impl AggregatorSpeeds {
     }
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[command(next_help_heading = "Node faults")]
 pub struct NodeFaults {
     /// Kill one aggregator once this fraction of the round's bytes is sent; it returns after the round

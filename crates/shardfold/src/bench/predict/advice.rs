@@ -167,20 +167,30 @@ pub fn predict_bottleneck(deployment: &Deployment, expected_seconds: f64) -> (Pr
     (round, cause.filter(|&(_, seconds)| scale * seconds <= max_seconds).map(|(name, _)| name))
 }
 
-/// Returns the upgrades that shorten a period whose upload commits after `commit_seconds`, fastest first.
-pub fn find_remedies(deployment: &Deployment, commit_seconds: Option<f64>) -> Vec<Remedy> {
+/// Returns the changes that shorten a period whose upload commits after `commit_seconds`, fastest first.
+/// `variants` are deployments with other round options, each with its description.
+pub fn find_remedies(
+    deployment: &Deployment,
+    commit_seconds: Option<f64>,
+    variants: Vec<(String, Deployment)>,
+) -> Vec<Remedy> {
     let max_seconds = commit_seconds.map_or(deployment.scenario.max_seconds, |seconds| seconds * MAX_REMEDY_FRACTION);
     let current_period_seconds = deployment.add_training(commit_seconds.unwrap_or(f64::INFINITY));
-    // A sample has other dropouts than all sites, so an upgrade gains another fraction in it.
-    let predict_remedy = |apply_upgrade: &Upgrade| {
+    let build_upgrade = |apply_upgrade: &Upgrade| {
         let mut upgraded = deployment.clone();
         upgraded.scenario.max_seconds = max_seconds;
-        let change = apply_upgrade(&mut upgraded)?;
+        Some((apply_upgrade(&mut upgraded)?, upgraded))
+    };
+    // A sample has other dropouts than all sites, so an upgrade gains another fraction in it.
+    let predict_remedy = |(change, upgraded): (String, Deployment)| {
         let seconds = upgraded.simulate_round(&upgraded.build_period()).round_seconds?;
         let period_seconds = upgraded.add_training(seconds);
-        (seconds <= max_seconds && period_seconds < current_period_seconds).then_some(Remedy { change, period_seconds })
+        // Staleness shortens the period by overlapping the training, even if the upload takes as long.
+        let is_shorter = seconds <= max_seconds || period_seconds <= MAX_REMEDY_FRACTION * current_period_seconds;
+        (is_shorter && period_seconds < current_period_seconds).then_some(Remedy { change, period_seconds })
     };
-    let mut remedies: Vec<_> = UPGRADES.par_iter().filter_map(predict_remedy).collect();
+    let changes = UPGRADES.par_iter().filter_map(build_upgrade).chain(variants);
+    let mut remedies: Vec<_> = changes.filter_map(predict_remedy).collect();
     remedies.sort_by(|left, right| left.period_seconds.total_cmp(&right.period_seconds));
     remedies
 }

@@ -3,6 +3,7 @@
 mod advice;
 mod compression;
 mod deployment;
+mod sizing;
 mod timeline;
 
 use std::fmt::Write;
@@ -19,13 +20,16 @@ use shardfold_core::fold::Limits;
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::layout::LaneType;
 use shardfold_core::model::choose_slice_count;
-use shardfold_core::update_kind::UpdateDtype;
+use shardfold_core::update_kind::{ResultDtype, UpdateDtype};
 use shardfold_simulator::predict::{Costs, Hardware, Prediction, Scenario, count_simulated_blocks};
 use shardfold_simulator::values::{Distribution, MODEL_SITE};
 
 use self::advice::{Remedy, find_remedies, format_remedies, predict_bottleneck};
 use self::compression::measure_wire_fraction;
 use self::deployment::{COSTS, Deployment, SimulationProgress, choose_speedup};
+use self::sizing::{
+    MAX_AGGREGATOR_COUNT, MIN_AGGREGATOR_COUNT, Trial, format_fewest_aggregators, search_aggregator_count,
+};
 use self::timeline::build_sample_printer;
 use super::arguments::ABSENCE_CUTOFF_MARGIN;
 use super::bound::Capacity;
@@ -47,7 +51,7 @@ const DEFAULT_PERIOD: Duration = Duration::from_secs(20 * 60);
 const DAY_SECONDS: f64 = 86_400.0;
 const PROGRESS_EVENT_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct PlanArguments {
     /// The size of one site's update
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -72,8 +76,12 @@ pub struct PlanArguments {
     #[arg(long = "no-compression")]
     is_uncompressed: bool,
     /// How many aggregators there are
-    #[arg(long = "aggregators", value_name = "COUNT", value_parser = clap::value_parser!(u32).range(2..=4096))]
+    #[arg(long = "aggregators", value_name = "COUNT", value_parser = clap::value_parser!(u32)
+        .range(i64::from(MIN_AGGREGATOR_COUNT)..=i64::from(MAX_AGGREGATOR_COUNT)))]
     aggregator_count: u32,
+    /// Search for the fewest aggregators with which --period fits, from --aggregators on, instead of listing remedies
+    #[arg(long, conflicts_with = "round_only")]
+    find_aggregators: bool,
     #[command(flatten)]
     aggregator: AggregatorOptions,
     #[command(flatten)]
@@ -146,6 +154,8 @@ struct PeriodForecast {
     commit_seconds: Option<f64>,
     /// Fastest first. Empty if the period fits.
     remedies: Vec<Remedy>,
+    /// From `--find-aggregators`, if any count fits.
+    fewest_aggregators: Option<Trial>,
 }
 
 fn add_rates(rates: &[u64]) -> u64 {
@@ -274,7 +284,8 @@ impl PlanArguments {
         (round, cause.unwrap_or(resource))
     }
 
-    fn build_forecast(&self, deployment: &mut Deployment, output: Output) -> Forecast {
+    /// Returns the lower bounds of the round and the period, and sets the time at which simulations give up.
+    fn apply_bounds(&self, deployment: &mut Deployment) -> [f64; 2] {
         let (Scenario { sites, hardware, .. }, sizes) = (&deployment.scenario, self.count_wire_bytes());
         let capacity = Capacity {
             total_ingress: Some(add_rates(&hardware.ingress_rates)),
@@ -287,6 +298,49 @@ impl PlanArguments {
         ]
         .map(|bound| bound.expect("the rates are known"));
         deployment.scenario.max_seconds += lower_bound_seconds.max(period_lower_bound_seconds) * MAX_BOUND_RATIO;
+        [lower_bound_seconds, period_lower_bound_seconds]
+    }
+
+    /// Returns the deployment under changed options, unless they are invalid.
+    fn build_variant(&self, deployment: &Deployment, change: impl FnOnce(&mut Self)) -> Option<Deployment> {
+        let mut arguments = self.clone();
+        change(&mut arguments);
+        let mut variant = Deployment { progress: deployment.progress.clone(), ..arguments.build_deployment().ok()? };
+        arguments.apply_bounds(&mut variant);
+        Some(variant)
+    }
+
+    /// Returns the round options that may shorten the period. Both change what the sites train.
+    fn list_training_variants(&self, deployment: &Deployment) -> Vec<(String, Deployment)> {
+        let narrow = self.sites.update_dtype.is_f32().then(|| {
+            let variant = self.build_variant(deployment, |Self { sites, .. }| {
+                (sites.update_dtype, sites.distribution) = (UpdateDtype::BF16, Distribution::Deltas);
+                sites.result_dtype = ResultDtype::BF16;
+            });
+            Some(("deltas and results rounded to BF16 (--update-dtype bf16 --result-dtype bf16)".into(), variant?))
+        });
+        let stale = (self.sites.max_staleness == 0).then(|| {
+            let variant = self.build_variant(deployment, |Self { sites, .. }| {
+                (sites.max_staleness, sites.distribution) = (1, Distribution::Deltas);
+            });
+            Some(("deltas that are one round stale (--max-staleness 1)".into(), variant?))
+        });
+        [narrow, stale].into_iter().flatten().flatten().collect()
+    }
+
+    fn find_fewest_aggregators(&self, deployment: &Deployment, period_seconds: Option<f64>) -> Option<Trial> {
+        let predict_seconds = |aggregator_count| {
+            let variant = self.build_variant(deployment, |arguments| arguments.aggregator_count = aggregator_count)?;
+            Some(variant.add_training(variant.simulate_round(&variant.build_period()).round_seconds?))
+        };
+        let period_seconds = period_seconds.unwrap_or(f64::INFINITY);
+        let first = Trial { aggregator_count: self.aggregator_count, period_seconds };
+        let max_seconds = self.get_period().as_secs_f64();
+        search_aggregator_count(first, max_seconds, |count| predict_seconds(count).unwrap_or(f64::INFINITY))
+    }
+
+    fn build_forecast(&self, deployment: &mut Deployment, output: Output) -> Forecast {
+        let [lower_bound_seconds, period_lower_bound_seconds] = self.apply_bounds(deployment);
         let deployment = &*deployment;
         let simulate_round = |scenario: Scenario| match self.timeline {
             Some(interval) => deployment.simulate_timeline(&scenario, interval, build_sample_printer(output)),
@@ -299,6 +353,11 @@ impl PlanArguments {
                 let explanation = scope.spawn(|| self.explain_round(deployment, lower_bound_seconds));
                 let commit_seconds = simulate_round(deployment.build_period()).round_seconds;
                 let period = self.build_period_forecast(deployment, commit_seconds, period_lower_bound_seconds);
+                if let Some(seconds) = period.period_seconds.filter(|_| !explanation.is_finished()) {
+                    let duration = format_duration(Duration::from_secs_f64(seconds));
+                    let event = json!({ "event": "period", "period_seconds": seconds });
+                    output.print_event(&event, format!("The period takes {duration}. Searching for the bottleneck"));
+                }
                 let (round, bottleneck) = explanation.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
                 (round, Some(bottleneck), Some(period))
             }),
@@ -344,6 +403,7 @@ impl PlanArguments {
             closes_in_time,
             commit_seconds,
             remedies: Vec::new(),
+            fewest_aggregators: None,
         }
     }
 
@@ -421,17 +481,25 @@ pub async fn run_plan(arguments: PlanArguments, context: &Context) -> CommandRes
     let progress = arguments.timeline.is_none().then(|| deployment.progress.clone());
     let predict = move || {
         let forecast = arguments.build_forecast(&mut deployment, output);
-        (arguments.format_forecast(&forecast), forecast, deployment)
+        (arguments.format_forecast(&forecast), forecast, deployment, arguments)
     };
-    let (mut text, mut forecast, deployment) = run_simulations(output, progress.as_deref(), predict).await?;
+    let (mut text, mut forecast, deployment, arguments) = run_simulations(output, progress.as_deref(), predict).await?;
     let mut event = json!(forecast);
-    if let Some(period) = forecast.period.as_mut().filter(|period| !period.closes_in_time) {
+    if let Some(period) = forecast.period.as_mut().filter(|period| !period.closes_in_time || arguments.find_aggregators)
+    {
         event["event"] = json!("prediction");
         output.print_result(&event, text);
-        let commit_seconds = period.commit_seconds;
-        period.remedies =
-            run_simulations(output, progress.as_deref(), move || find_remedies(&deployment, commit_seconds)).await?;
-        text = format_remedies(&period.remedies);
+        let (commit_seconds, period_seconds) = (period.commit_seconds, period.period_seconds);
+        if arguments.find_aggregators {
+            let search = move || arguments.find_fewest_aggregators(&deployment, period_seconds);
+            period.fewest_aggregators = run_simulations(output, progress.as_deref(), search).await?;
+            text = format_fewest_aggregators(period.fewest_aggregators);
+        } else {
+            let search =
+                move || find_remedies(&deployment, commit_seconds, arguments.list_training_variants(&deployment));
+            period.remedies = run_simulations(output, progress.as_deref(), search).await?;
+            text = format_remedies(&period.remedies);
+        }
     }
     output.print_result(&forecast, text);
     Ok(())
