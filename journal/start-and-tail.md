@@ -57,12 +57,43 @@ relative to the other work, and its resend still ends last.
 Four of five stalls are restarts, whose early resend is wasted. In `many-slow`, suspects beside a log with space sent 1.21 instead of 1.17 and gained nothing,
 so they apply only where the log takes no inputs.
 
+The first rule made suspects of sites that were only slow: 128 sites at 100 KB/s without a spool took 241 instead of 171 s, and sent 2.38 instead of 1.44. A stall must now
+exceed the recent silences that ended. The table above predates that condition.
+
 | Design | Outcome |
 |---|---|
 | The other sites resend into the log, as they do on a large disk | Needs space and disk time for inputs. A segment advances row by row with its slowest site, so a logged range saves little unless that site keeps logging |
 | A second summary of the segment without the site | Nothing for the first segments or for small rounds, which have no summaries |
 | **The chain without the site** | Sums are named by their sites, so no message and no safety rule changes. Unsealed sums are discarded at each switch |
 | The leader names the suspects | Needs a new field, and only the aggregator knows whether its ingress and its disk have capacity |
+
+| Other workloads with faults, seconds | Without suspects | With the first rule | Seeds |
+|---|---|---|---|
+| The period with 32 GB of disk | 970 | 943 | 4 |
+| `consortium`, whose bound is 108 | 265 | 244 | 1 |
+| The `production-fast` replica with 8% dropouts, whose bound is 134 | 241 | 238 | 3 |
+
+### Real processes
+
+`bench --workload production-rate --update-size 192MB --disk-limit 4915MB --seed 9127` has a tenth of the length and stands for 48 GB of disk. The builds alternated on an idle
+machine with 32 AMD EPYC cores, on loopback. The later one has the first rule **and a cheaper receiver**, which were not timed separately. All results were verified.
+
+| | 81d8a5fc | Later |
+|---|---|---|
+| Period | 111.2, 109.5, 104.2 s | 96.3, 98.4, 97.2 s |
+| Sent | 1.23, 1.18, 1.14 | 1.18, 1.16, 1.14 |
+| Samples of 6 s at the end with under half the ingress, in one run | 2 | 1 |
+
+The site timeout of such a run counts twice as much as at full length, and so does this gain.
+
+## A small disk
+
+With 32 GB the period takes 943 s and sends 1.21, against 880 s and 1.14 with 48 GB. The sums of passes that begin their rebases evict the last pass's summaries whole. Passes without
+space for summaries then follow the chain, and each earlier drop discards their rows. Counting three summaries' space for each unstarted sum row avoids no resend: it sent 1.26,
+because more passes followed.
+
+With 8% dropouts, stalls lower the estimate of a sender's rate for good, 1,100 sites send where 330 fill the ingress, and the last 55 s only rebase at the disk's limit. Letting
+the estimate return to its peak while the ingress is full gave 219, 239 and 238 s against 239, 234 and 242 s, and lost 1% on the small disk. It was not kept.
 
 ## Masks of deltas
 
@@ -89,4 +120,6 @@ Only the first was kept. Restarts and dropouts reorder the segments however they
 - Logging every third row of the slowest third of the last segments' sites would shorten the last resend from 88 to 60 s, for 19 inputs' space.
 - A summary could cover the neighbouring binade for lanes whose guess is near an edge, which would remove most wrong guesses: 8% of the ingress for deltas.
 - Within a binade, only ties depend on the order, so a summary could take any sites of a group, such as the fast ones. On paper, its larger masks cost half of what the start would gain.
+- Evicting summaries by slice, whose checksums are separate, instead of by segment.
+- The first unaccepted pass shares a full ingress equally with all others, although only its end frees disk space.
 - `consortium`'s log holds the leading rows of all sites, so the ingress idles while a resend reads them. All rows of some sites would avoid that.
