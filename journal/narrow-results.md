@@ -27,3 +27,8 @@ The inverse reads float32 targets as the reference of a download. It fails on a 
 whose values merely round to the result would count as current and stay, and weights that training had moved by less than half a unit would be refused as unchanged.
 
 `fetch_arrays` and `fetch_state_dict` return float32, so that a site's program, `SiteLoop` and Flower continue when the operator turns the option on.
+
+## Not built
+
+A round that is restored from an archive is served unrounded, so the round after it differs from the uninterrupted run's. To restore the rounding, the state file would record
+the result's dtype, and the import's step would round the published weights. An archive without optimizer state would need the same in the weights' metadata.
