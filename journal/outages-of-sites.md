@@ -48,6 +48,13 @@ Single runs on 8 cores of a machine with a load average of 75 to 100, over loopb
 | The last 40% of 1,800 | | 58 s |
 | 30% of 10,000, interleaved, on 6 cores | 985 s | 126 s, of which 72 s follow the outage. All are dropped within 43 s |
 
+Later single runs froze 45% of the sites, with the same settings on 8 and 12 cores at a load average of 60 to 120. Neither dropped another site.
+
+| Frozen sites | Round | From the outage to the last drop | To the commit | Sent for each accepted byte |
+|---|---|---|---|---|
+| 45% of 1,800, consecutive | 46 s | 36 s | 39 s | 1.04 |
+| 45% of 10,000, interleaved | 71 s | 42 s | 61 s | 1.12 |
+
 An overload still drops nobody. On two cores of that machine, `bench --sites 10000 --update-size 64KB --aggregators 2 --slices 2 --kill-leader-at 0.2` accepted all
 sites in 269 s, and the median site sent its first byte after 231 s (one run).
 
