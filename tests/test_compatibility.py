@@ -215,7 +215,8 @@ def test_state_that_crashed_every_leader_runs_again(stored_cluster, tmp_path):
         "round"
     ]
     paths = {site: tmp_path / f"updates/site-{site}.safetensors" for site in (1, 2, 3)}
-    round_number = cluster.run_round(paths, base=base, optimizer="none")
+    # Round 2 is the update of site 1.
+    round_number = cluster.run_round(paths, allow_unchanged=True, base=base, optimizer="none")
     updates = [f"--update={site}={path}" for site, path in paths.items()]
     for number in (3, round_number):
         cluster.run_command("verify", number, *updates).expect_success()
