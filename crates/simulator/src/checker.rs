@@ -242,8 +242,10 @@ impl Simulation {
         let had_outage = round.outage_ms > 0 && self.history.outage_end >= history.opened_at;
         if previous.is_unannounced() {
             assert!(round.members.is_empty(), "an offer preceded the announcement");
-            if round.state == RoundState::Open && !round.is_unannounced() {
-                history.cutoff = ExpectedCutoff::new(virtual_ms + (previous.cutoff_at_ms - previous.opened_at_ms));
+            let cutoff_ms = previous.cutoff_at_ms - previous.opened_at_ms;
+            let is_late = now_ms > previous.opened_at_ms + (cutoff_ms / 2).min(1000);
+            if round.state == RoundState::Open && !round.is_unannounced() && is_late {
+                history.cutoff = ExpectedCutoff::new(virtual_ms + cutoff_ms);
             }
         }
         let cutoff_at_ms = history.cutoff.get_time_ms();

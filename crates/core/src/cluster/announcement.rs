@@ -2,12 +2,16 @@
 //!
 //! A restore of the coordinators can lose an opening that no write quorum has stored, and then uses its number again.
 //! The announcement is a log entry, so a leader that hears from no write quorum knows whether sites may have the number.
-//! The round's timers start with that entry, so a round cannot reach its cutoff before sites can learn of it.
+//! A late announcement restarts the round's timers, so a round cannot reach its cutoff before sites can learn of it.
 
 use super::{ClusterState, Round};
 use crate::error::Result;
 use crate::ids::{RoundId, UnixMillis};
 use crate::protocol::view::RoundState;
+
+/// An announcement within this time, and within half of the time to the cutoff, keeps the round's times. The aggregators
+/// have stored those, and would need a second write for each round to store new ones.
+const MAX_ORDINARY_DELAY_MS: u64 = 1000;
 
 impl Round {
     pub fn is_unannounced(&self) -> bool {
@@ -36,12 +40,20 @@ impl ClusterState {
             return Ok(());
         }
         let now_ms = self.applied_at_ms;
-        if self.get_round(id)?.request_id.is_none() {
+        let Round { opened_at_ms, cutoff_at_ms, request_id, .. } = *self.get_round(id)?;
+        let is_late = now_ms.saturating_sub(opened_at_ms)
+            > MAX_ORDINARY_DELAY_MS.min(cutoff_at_ms.saturating_sub(opened_at_ms) / 2);
+        if is_late {
+            self.timelines.mark_head_changed(self.version);
+        }
+        if is_late && request_id.is_none() {
             self.scheduled_at_ms = self.scheduled_at_ms.map(|at_ms| at_ms.max(now_ms));
         }
         self.update_round(id, |round, _| {
             round.needs_announcement = false;
-            round.restart_timers(now_ms);
+            if is_late {
+                round.restart_timers(now_ms);
+            }
             Ok(())
         })
     }

@@ -65,6 +65,18 @@ fn timers_start_with_the_first_announcement() {
 }
 
 #[test]
+fn aggregators_store_the_times_of_an_announced_round() {
+    for (delay_ms, is_late) in [(1000, false), (1001, true)] {
+        let Harness { mut fixture, .. } = open_unannounced_round(FeatureVersion::V7);
+        let before = fixture.state.build_metadata_head(String::new());
+        fixture.now_ms += delay_ms;
+        fixture.announce_round();
+        let after = fixture.state.build_metadata_head(String::new());
+        assert_eq!([after.position != before.position, after.live_round != before.live_round], [is_late; 2]);
+    }
+}
+
+#[test]
 fn round_of_an_earlier_feature_version_needs_no_announcement() {
     let mut harness = open_unannounced_round(FeatureVersion::V6);
     assert!(matches!(harness.call(&get_site_identity(1), NEXT_ROUND), Response::Round(_)));
