@@ -80,7 +80,7 @@ fn cut_off_after_the_quorum_under_random_faults() {
 #[test]
 fn keep_promises_through_correlated_outages() {
     let run_or_panic = |seed| run_seed(seed).unwrap_or_else(|violation| panic!("{violation}"));
-    let total: Statistics = (320_200..320_600).into_par_iter().map(run_or_panic).sum();
+    let total: Statistics = (320_200..320_800).into_par_iter().map(run_or_panic).sum();
     assert!(total.holder_timeout_count >= 3 && total.recovery_count > 0, "the seeds miss a path: {total:?}");
 }
 
