@@ -141,7 +141,8 @@ def test_publish_that_a_recovery_aborts_exits_as_aborted(cluster, workload):
     workload.run_round(cluster)
     snapshots = save_coordinators(cluster)
     publish = cluster.start_command("model", "publish", workload.model_path, max_rate="10KB/s")
-    wait_until(lambda: 2 in list_round_states(cluster), "the publish round")
+    # A publish that has not learned its round yet would open another after the recovery.
+    publish.wait_for_bytes_sent(1)
     restore_coordinators(cluster, snapshots)
     cluster.run_command("recover").expect_success()
     publish.wait_for_exit().expect_error(EXIT_ABORTED, "lost their state")
