@@ -71,6 +71,12 @@ the period's gain belongs to both. It merged requests before the grant.
 | Summaries and rebases; the codec; additions | 48; 43; 35 | 54; 40; 34 |
 | The allocator; the aggregator's own code; `core`; Tokio | 22; 13; 14; 11 | 24; 24; 12; 9 |
 
+The growth of the aggregator's own code was a wait for the ordinary stores of each block's last KiB, in a scaled run's disassembly. Those lines are now prefetched, which was not timed.
+
+Other workloads were compared only on the busy machine, three alternating runs each, where the spread hides any difference below 20%. In CPU-seconds per GB, before and after:
+150 x 100 MB under 256 MB took 1.29 to 1.64 and 1.29 to 1.68, 1,800 x 6 MB took 2.24 to 2.47 and 1.92 to 2.22, and 8 x 400 MB under 8 GB took 1.00 to 1.36 and 1.04 to 1.92 (six runs).
+A period of 150 sites with dropouts passed under `--enforce-memory` at 256 MB, with 126 MB resident or in sockets. Paths with real round trips were not compared: run `python bench/workloads.py OLD NEW --rows many-small few-large regions`.
+
 **The target of 1.05 is missed.** The kernel's copy, AES-GCM, the hashing copy and the additions alone take 0.5, downloads about 0.25, and summaries with their codec 0.27. The roofline of 0.51 has no summaries,
 no resends and no shared physical cores.
 
