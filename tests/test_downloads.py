@@ -71,14 +71,17 @@ def test_wrong_reference_costs_only_bytes(start_published_cluster, models, tmp_p
 
 def test_damaged_encodings_are_replaced_by_raw_bytes(start_published_cluster, models, tmp_path):
     cluster = start_published_cluster()
+    # An aggregator without readers deletes its encodings after 3 s, and would then build intact ones.
+    other_fetch = start_fetch(cluster, 2, round=1, max_rate="300KB/s")
     fetch_wire_fraction(cluster, models, tmp_path / "first.npy", 2)
-    encoded_paths = list(cluster.directory.glob("nodes/*/data/work/*-encoded-*"))
+    encoded_paths = list(cluster.directory.glob("nodes/*/data/work/round-2-*-encoded-*"))
     assert encoded_paths
     for path in encoded_paths:
         with path.open("r+b") as file:
             file.seek(20_000)
             file.write(bytes(100))
     assert fetch_wire_fraction(cluster, models, tmp_path / "second.npy", 2) > 0.85
+    other_fetch.kill()
     wait_until(lambda: not list(cluster.directory.glob("nodes/*/data/work/*")), "deletion of the encodings")
 
 

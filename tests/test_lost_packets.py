@@ -46,12 +46,15 @@ def test_upload_continues_after_one_stripe_is_lost_without_a_reset(start_cluster
     submits = workload.start_submits(cluster, round_number, [1], max_rate="8MB/s")
     submits[2] = start_distant_submit(cluster, workload, 2, round_number, max_rate="8MB/s")
     old_ports = set()
+
+    def find_port():
+        assert submits[2].is_running(), f"the submit ended before loss_count={loss_count} losses"
+        return find_active_stripe_port(cluster, "aggregator-0", old_ports)
+
     for _ in range(loss_count):
-        port = wait_until(
-            lambda: find_active_stripe_port(cluster, "aggregator-0", old_ports), "active stripe"
-        )
-        for end in ("sport", "dport"):
-            run_in_network(cluster, "nft", f"add rule inet faults input tcp {end} {port} drop")
+        port = wait_until(find_port, "active stripe")
+        rules = (f"add rule inet faults input tcp {end} {port} drop" for end in ("sport", "dport"))
+        run_in_network(cluster, "nft", "; ".join(rules))
     workload.check_commit(cluster, round_number, submits)
 
 
