@@ -17,6 +17,9 @@ const MAX_CAUSE_FRACTION: f64 = 0.96;
 const MAX_REMEDY_FRACTION: f64 = 0.9;
 /// Cores that are less busy than this at the full ingress rate do not limit a round.
 const MIN_CPU_UTILIZATION: f64 = 0.3;
+/// More memory changes the order in which sites start. It is no cause unless the fold waits for it for this part of the round.
+const MIN_MEMORY_WAIT_FRACTION: f64 = 0.01;
+const MEMORY_CAUSE: &str = "aggregator memory";
 /// One for each region of a typical federation.
 const SUGGESTED_CACHE_COUNT: u32 = 3;
 
@@ -41,7 +44,7 @@ const CAUSES: [Cause; 8] = [
         std::mem::replace(&mut scenario.hardware.limits.upload_connection_limit, scenario.sites.len())
             < scenario.sites.len()
     }),
-    ("aggregator memory", |scenario| {
+    (MEMORY_CAUSE, |scenario| {
         scenario.hardware.limits.memory_block_count *= 4;
         scenario.hardware.limits.transit_block_count *= 4;
         true
@@ -164,7 +167,10 @@ pub fn predict_bottleneck(deployment: &Deployment, expected_seconds: f64) -> (Pr
     let (sample_seconds, cause) = concurrent_result
         .unwrap_or_else(|| compare_causes(if sample.is_some() { scenario.max_seconds } else { max_seconds }));
     let scale = compute_sample_scale(round.round_seconds, sample_seconds);
-    (round, cause.filter(|&(_, seconds)| scale * seconds <= max_seconds).map(|(name, _)| name))
+    let waits_for_memory = round.times.credit_ms as f64 / 1e3 >= MIN_MEMORY_WAIT_FRACTION * max_seconds;
+    let is_cause =
+        |&(name, seconds): &(_, f64)| scale * seconds <= max_seconds && (name != MEMORY_CAUSE || waits_for_memory);
+    (round, cause.filter(is_cause).map(|(name, _)| name))
 }
 
 /// Returns the changes that shorten a period whose upload commits after `commit_seconds`, fastest first.
