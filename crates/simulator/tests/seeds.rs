@@ -72,7 +72,7 @@ fn drop_exactly_the_outliers_under_random_faults() {
 #[test]
 fn cut_off_after_the_quorum_under_random_faults() {
     let run_or_panic = |seed| run_seed(seed).unwrap_or_else(|violation| panic!("{violation}"));
-    let total: Statistics = (160_400..160_600).into_par_iter().chain(240_450..240_550).map(run_or_panic).sum();
+    let total: Statistics = (160_400..160_700).into_par_iter().chain(240_450..240_550).map(run_or_panic).sum();
     let path_counts = [total.quorum_cutoff_count, total.late_offer_count, total.grace_offer_count];
     assert!(path_counts.iter().all(|&n| n >= 20) && total.recovery_count > 0, "the seeds miss a path: {total:?}");
 }
