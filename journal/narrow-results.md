@@ -28,7 +28,8 @@ whose values merely round to the result would count as current and stay, and wei
 
 `fetch_arrays` and `fetch_state_dict` return float32, so that a site's program, `SiteLoop` and Flower continue when the operator turns the option on.
 
-## Not built
+## Archives
 
-A round that is restored from an archive is served unrounded, so the round after it differs from the uninterrupted run's. To restore the rounding, the state file would record
-the result's dtype, and the import's step would round the published weights. An archive without optimizer state would need the same in the weights' metadata.
+The first version restored a round unrounded, so the round after it differed from the uninterrupted run's ([N482](bugs/N482-archive-restores-unrounded-result.md)). The state's file
+now records the result's dtype, and the import's step rounds the published weights. The weights' own metadata would also cover a round without an optimizer, but it becomes the
+model's metadata in a new cluster, and a publish into the old one compares it.

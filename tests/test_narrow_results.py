@@ -178,9 +178,10 @@ def test_both_results_survive_lost_nodes_and_damaged_files(start_cluster, tmp_pa
     federation.run_round(federation.check_round(round_number), SGD)
 
 
-def test_training_continues_from_an_archive(create_cluster, store, tmp_path):
-    first, second = (Federation(create_cluster, tmp_path, True, slices=count) for count in (3, 7))
-    follower = first.cluster.start_command("archive", f"s3://{BUCKET}/rounded", follow=True)
+@pytest.mark.parametrize("is_mixed", [False, True])
+def test_training_continues_from_an_archive(create_cluster, store, tmp_path, is_mixed):
+    first, second = (Federation(create_cluster, tmp_path, is_mixed, slices=count) for count in (3, 7))
+    follower = first.cluster.start_command("archive", f"s3://{BUCKET}/{tmp_path.name}", follow=True)
     archived = first.run_round(first.run_round(1, NESTEROV), NESTEROV)
     wait_until(
         first.cluster.get_status,
@@ -188,15 +189,19 @@ def test_training_continues_from_an_archive(create_cluster, store, tmp_path):
         lambda status: [archive["unarchived_round_count"] for archive in status["archives"]] == [0],
     )
     follower.kill()
-    key, unrounded = f"rounded/round-{archived}.safetensors", first.get_unrounded(archived)
+    key, unrounded = f"{tmp_path.name}/round-{archived}.safetensors", first.get_unrounded(archived)
     assert_same_tensors(load_object(first.cluster, store, key), unrounded)
     published = second.cluster.run_command("model", "publish", f"s3://{BUCKET}/{key}").expect_success()
     assert published["has_optimizer_state"]
-    expected = first.expected_rounds[archived]
-    second.expected_rounds[published["round"]] = ExpectedRound(
-        unrounded, expected.master_weights, expected.moments
-    )
-    second.run_round(second.check_round(published["round"]), NESTEROV)
+    restored = published["round"]
+    second.expected_rounds[restored] = first.expected_rounds[archived]
+    assert second.cluster.show_round(second.check_round(restored))["result_dtype"] == "bf16"
+    # A step on weights depends on the served base.
+    continued = second.run_round(restored, SGD)
+    verify_round(second.cluster, continued, second.paths).expect_success()
+    rollback = second.cluster.run_command("model", "rollback", restored).expect_success()["round"]
+    second.expected_rounds[rollback] = first.expected_rounds[archived]
+    second.run_round(second.check_round(rollback), NESTEROV, result_dtype="f32")
 
 
 def run_vector_rounds(start_cluster, directory, element_count):

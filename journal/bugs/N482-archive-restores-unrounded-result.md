@@ -1,11 +1,11 @@
-# N482: an archived BF16 result is restored unrounded
+# N482: an archived BF16 result was restored unrounded
 
 **Found by** an independent test of archives, by a model.
 
-**Symptom.** After `model publish` of the archive, sites download float32 weights instead of the BF16 ones. A round of weights then commits other bits than the uninterrupted run.
+**Symptom.** After `model publish` of the archive, sites downloaded float32 weights instead of the BF16 ones. A round of weights then committed other bits than the uninterrupted run.
 
-**Cause.** An archive holds the unrounded result and does not record the result's dtype, and neither a publish nor an import of state rounds.
+**Cause.** An archive held the unrounded result and did not record the result's dtype, and the import of its state did not round.
 
-**Fix.** Open. [narrow-results.md](../narrow-results.md#not-built) has the design. The first test of the import expected the unrounded result, so it did not show the difference.
+**Fix.** The state's file has `shardfold.result_dtype`, and the import's step rounds to it. The first test of the import expected the unrounded result, so it did not show the difference.
 
-**Test.** `tests/known_issues/test_archives.py`.
+**Test.** `test_training_continues_from_an_archive` in `tests/test_narrow_results.py`.

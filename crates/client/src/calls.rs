@@ -28,7 +28,7 @@ pub(crate) fn check_rollback(view: RoundView, base: RoundId) -> Result<RoundView
 
 impl Client {
     /// Fails with `UpgradeRequired` while a coordinator may skip one of `options`.
-    async fn check_option_support(&self, options: &RoundOptions) -> Result<()> {
+    pub(crate) async fn check_option_support(&self, options: &RoundOptions) -> Result<()> {
         match options.get_feature_version() {
             required if required >= FeatureVersion::V7 => {
                 self.call_for_done(Request::CheckFeatureVersion(required)).await

@@ -14,15 +14,17 @@ use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::Layout;
 use shardfold_core::model::Model;
 use shardfold_core::protocol::archive::ArchiveReply;
-use shardfold_core::protocol::control::{Request, RoundChange};
+use shardfold_core::protocol::control::{Request, RoundChange, RoundOptions};
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_core::settings::NodeRole;
 use shardfold_core::step::ImportedSum;
+use shardfold_core::update_kind::ResultDtype;
 use tokio::time::{sleep, timeout};
 
 use super::state_file::{
-    RESULT_KEY, ResultIdentity, STEP_COUNT_KEY, VARIABLES, build_state_name, combine_digests, list_state_tensors,
+    RESULT_DTYPE_KEY, RESULT_KEY, ResultIdentity, STEP_COUNT_KEY, VARIABLES, build_state_name, combine_digests,
+    list_state_tensors,
 };
 use super::{SILENCE_TIMEOUT, StoredObject, URL_PREFIX};
 use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
@@ -41,6 +43,7 @@ pub(crate) struct StateImport {
     source: Arc<dyn RangeSource>,
     geometry: Geometry,
     sums: Vec<ImportedSum>,
+    result_dtype: ResultDtype,
 }
 
 fn add_skip_advice(error: Error) -> Error {
@@ -122,6 +125,15 @@ pub(crate) async fn prepare_import(
     let step_count = state.metadata.get(STEP_COUNT_KEY).map_or(Ok(0), |text| text.parse()).map_err(|error| {
         add_skip_advice(Error::new(ErrorCode::InvalidFile, format!("{}: {STEP_COUNT_KEY}: {error}", state.origin)))
     })?;
+    let parse_dtype = |text: &String| serde_json::from_value::<ResultDtype>(text.as_str().into());
+    let result_dtype =
+        state.metadata.get(RESULT_DTYPE_KEY).map_or(Ok(ResultDtype::F32), parse_dtype).map_err(|error| {
+            add_skip_advice(Error::new(
+                ErrorCode::InvalidFile,
+                format!("{}: {RESULT_DTYPE_KEY}: {error}", state.origin),
+            ))
+        })?;
+    client.check_option_support(&RoundOptions { result_dtype, ..Default::default() }).await.map_err(add_skip_advice)?;
     // Other frozen or copied tensors fail both checks, and this one names them.
     let source = run_blocking(move || state.bind(&layout)).await.map_err(add_skip_advice)?;
     is_paired?;
@@ -130,15 +142,19 @@ pub(crate) async fn prepare_import(
         let ranges = geometry.iterate_slices().map(|slice| get_state_range(&geometry, index, slice)).collect();
         sums.push(ImportedSum { kind, slice_digests: hash_ranges(source.clone(), ranges).await?, step_count });
     }
-    Ok(StateImport { source, geometry, sums })
+    Ok(StateImport { source, geometry, sums, result_dtype })
 }
 
 impl StateImport {
     /// Commits the result of `base` again with this state, and returns that round.
     pub async fn commit_round(&self, client: &Client, base: RoundId) -> Result<RoundId> {
         let committing = async {
-            let request =
-                Request::OpenStateImport { request_id: rand::random(), base, imported_state: self.sums.clone() };
+            let request = Request::OpenStateImport {
+                request_id: rand::random(),
+                base,
+                imported_state: self.sums.clone(),
+                result_dtype: self.result_dtype,
+            };
             let round = client.call_for_round(request).await?.round;
             let view = tokio::select! {
                 view = client.wait_import_round(round) => crate::calls::check_rollback(view?, base)?,

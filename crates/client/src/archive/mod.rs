@@ -16,6 +16,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::ids::{NodeName, RoundId, SliceIndex, Version};
@@ -26,7 +27,7 @@ use shardfold_core::protocol::control::{READER_PIN_MS, Request, Response, RoundS
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::{Download, Endpoint, ResultVersion, SliceLocation};
 use shardfold_core::settings::NodeSpec;
-use shardfold_core::sum_name::SumKey;
+use shardfold_core::sum_name::{SumKey, SumKind};
 use shardfold_transport::object_store::{StatusCode, has_status};
 use tokio::time::{sleep, timeout};
 
@@ -72,7 +73,8 @@ impl Content {
         (0..slice_count).map(move |index| self.locate_slice(download, index))
     }
 
-    /// Returns `None` if the round has no such content. The state's digest covers the result, which its header names.
+    /// Returns `None` if the round has no such content. The state's digest covers the result and its
+    /// dtype, which its header names.
     fn build_identity(self, result: &RoundResult) -> Result<Option<ObjectIdentity>> {
         let download = &result.download;
         if self.iterate_slices(download).next().is_none() {
@@ -80,6 +82,8 @@ impl Content {
         }
         let state = self.iterate_slices(download).filter(|_| matches!(self, Self::OptimizerState));
         let digests = Self::Result.iterate_slices(download).chain(state).map(|(_, slice)| slice.digest);
+        let is_rounded = matches!(self, Self::OptimizerState) && download.name.kind == SumKind::Unrounded;
+        let digests = digests.chain(is_rounded.then(|| Digest::hash_parts(&[b"bf16"])));
         let header = match self {
             Self::Result => Some(plan_file(&result.layout).map_err(build_argument_error)?.0),
             Self::OptimizerState => None,

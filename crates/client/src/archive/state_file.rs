@@ -1,9 +1,12 @@
 //! The safetensors file of a round's optimizer state: one F32 tensor `VARIABLE/NAME` for each variable and tensor.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use shardfold_core::digest::Digest;
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 use shardfold_core::sum_name::SumKind;
+use shardfold_core::update_kind::ResultDtype;
 
 use crate::fetch::RoundResult;
 
@@ -18,6 +21,9 @@ pub(super) const VARIABLES: [(SumKind, &str); 4] = [
 pub(super) const RESULT_KEY: &str = "shardfold.result";
 /// The metadata entry with the result of `count_adam_steps`. Release 0.3.0 did not write it.
 pub(super) const STEP_COUNT_KEY: &str = "shardfold.adam_step_count";
+
+/// The metadata entry with the `ResultDtype` in which sites got the result, unless that is F32.
+pub(super) const RESULT_DTYPE_KEY: &str = "shardfold.result_dtype";
 
 /// Identifies the result that the state belongs to, without its frozen tensors.
 #[derive(Serialize, Deserialize)]
@@ -62,10 +68,13 @@ pub(super) fn build_state_layout(result: &RoundResult, step_count: u64) -> Layou
             .collect(),
     };
     let kinds: Vec<_> = download.state.iter().map(|(name, _)| name.kind).collect();
-    let metadata = [
+    let mut metadata: BTreeMap<_, _> = [
         (RESULT_KEY.to_owned(), serde_json::json!(identity).to_string()),
         (STEP_COUNT_KEY.to_owned(), step_count.to_string()),
     ]
     .into();
+    if download.name.kind == SumKind::Unrounded {
+        metadata.insert(RESULT_DTYPE_KEY.to_owned(), ResultDtype::BF16.to_string());
+    }
     Layout { tensors: list_state_tensors(&result.layout, &kinds), metadata }
 }

@@ -19,6 +19,7 @@ use crate::settings::{Genesis, NodeSpec, SettingValue};
 use crate::statistics::Statistic;
 use crate::step::{GradientBase, ImportedSum};
 use crate::sum_name::SumName;
+use crate::update_kind::ResultDtype;
 
 /// Applying a command a second time changes nothing. Variants and fields are stored by name, so none may be renamed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,6 +96,8 @@ pub enum Command {
         request_id: u64,
         base: RoundId,
         imported_state: Vec<ImportedSum>,
+        #[serde(default, skip_serializing_if = "ResultDtype::is_f32")]
+        result_dtype: ResultDtype,
     },
     /// Opens a publish round that introduces `model`.
     ChangeModel {

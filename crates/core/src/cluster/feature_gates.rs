@@ -29,6 +29,7 @@ impl Command {
             Self::OpenRound { options, .. } | Self::SetSchedule(Some(Schedule { options, .. })) => {
                 options.get_feature_version()
             }
+            Self::OpenStateImport { result_dtype, .. } if !result_dtype.is_f32() => FeatureVersion::V7,
             Self::ConfirmRemoval { .. } => FeatureVersion::V5,
             Self::SetContentProof { .. } | Self::RepairModels(_) => FeatureVersion::V6,
             Self::ChangeAccess { change: AccessChange::AddOperator { role, .. }, .. } if !role.is_admin() => {

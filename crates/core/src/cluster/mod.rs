@@ -263,8 +263,8 @@ impl ClusterState {
             Command::ChangeModel { request_id, model, is_f32 } => {
                 return self.open_model_change(request_id, model, is_f32).map(Outcome::Opened);
             }
-            Command::OpenStateImport { request_id, base, imported_state } => {
-                let build_round = |state: &Self| state.build_import_round(base, imported_state);
+            Command::OpenStateImport { request_id, base, imported_state, result_dtype } => {
+                let build_round = |state: &Self| state.build_import_round(base, imported_state, result_dtype);
                 return self.open_round(request_id, build_round).map(Outcome::Opened);
             }
             Command::IssueCertificate { identity } => self.record_issuance(&identity),

@@ -7,10 +7,16 @@ use crate::error::Result;
 use crate::ids::RoundId;
 use crate::step::ImportedSum;
 use crate::sum_name::SumKind::{FirstMoment, MasterWeights, SecondMoment, Velocity};
+use crate::update_kind::ResultDtype;
 
 impl ClusterState {
-    /// Returns a rollback to `base` whose step also has `imported_state` among its outputs.
-    pub(crate) fn build_import_round(&self, base: RoundId, mut imported_state: Vec<ImportedSum>) -> Result<Round> {
+    /// Returns a rollback to `base` whose step also has `imported_state` among its outputs, and rounds to `result_dtype`.
+    pub(crate) fn build_import_round(
+        &self,
+        base: RoundId,
+        mut imported_state: Vec<ImportedSum>,
+        result_dtype: ResultDtype,
+    ) -> Result<Round> {
         let kinds: Vec<_> = imported_state.iter().map(|sum| sum.kind).collect();
         let moments = kinds.strip_suffix(&[MasterWeights]).unwrap_or(&kinds);
         check_argument(matches!(moments, [Velocity] | [FirstMoment, SecondMoment]), || {
@@ -28,6 +34,6 @@ impl ClusterState {
         }
         step.add_imported_state(imported_state);
         round.shape.step_output_count = step.output_kinds.len() as u32;
-        Ok(round)
+        Ok(self.add_result_dtype(round, result_dtype))
     }
 }

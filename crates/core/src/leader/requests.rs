@@ -308,9 +308,10 @@ impl Leader {
                 let command = Command::OpenRollback { request_id, base };
                 self.handle_opening(state, request_id, || state.build_rollback_round(base), command, may_wait)?
             }
-            &Request::OpenStateImport { request_id, base, ref imported_state } => {
-                let command = Command::OpenStateImport { request_id, base, imported_state: imported_state.clone() };
-                let build_round = || state.build_import_round(base, imported_state.clone());
+            &Request::OpenStateImport { request_id, base, ref imported_state, result_dtype } => {
+                let command =
+                    Command::OpenStateImport { request_id, base, imported_state: imported_state.clone(), result_dtype };
+                let build_round = || state.build_import_round(base, imported_state.clone(), result_dtype);
                 self.handle_opening(state, request_id, build_round, command, may_wait)?
             }
             &Request::ChangeArchive { ref destination, change } => {

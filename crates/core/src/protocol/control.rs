@@ -132,7 +132,14 @@ pub enum Request {
     /// Replies `Round`.
     ChangeRound { round: RoundId, change: RoundChange },
     /// Opens a round that commits the result of `base` again, with state that the caller uploads. Replies `Round`.
-    OpenStateImport { request_id: u64, base: RoundId, imported_state: Vec<crate::step::ImportedSum> },
+    OpenStateImport {
+        request_id: u64,
+        base: RoundId,
+        imported_state: Vec<crate::step::ImportedSum>,
+        /// What the archived round's result was rounded to.
+        #[serde(default, skip_serializing_if = "ResultDtype::is_f32")]
+        result_dtype: ResultDtype,
+    },
     /// Replies `Done`.
     ChangeArchive { destination: ArchiveDestination, change: ArchiveChange },
     /// Replies `Round` for the oldest kept round that the archive lacks, or `Pending`.

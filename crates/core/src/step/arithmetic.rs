@@ -65,9 +65,33 @@ impl StepBuffers {
         &bytemuck::cast_slice(&self.buffers[&kind])[..self.geometry.count_lane_bytes(kind, self.lanes.clone()) as usize]
     }
 
+    /// Makes the base's result, which is not rounded, the unrounded one, and replaces it by its rounding.
+    fn round_base(&mut self) {
+        let unrounded = self.buffers[&SumKind::Final].clone();
+        let input: &[u8] = bytemuck::cast_slice(&unrounded);
+        let result: &mut [u8] =
+            bytemuck::cast_slice_mut(self.buffers.get_mut(&SumKind::Final).expect("every step has a result"));
+        for run in self.geometry.iterate_runs(self.lanes.clone()) {
+            let input =
+                &input[run.input_offset as usize..][..(run.lane_count * run.lane_type.get_byte_width()) as usize];
+            let output = &mut result[run.output_offset as usize..];
+            if run.output_type == run.lane_type {
+                output[..input.len()].copy_from_slice(input);
+                continue;
+            }
+            for (half, &value) in output.as_chunks_mut().0.iter_mut().zip(input.as_chunks().0) {
+                *half = narrow_to_bf16(f32::from_le_bytes(value)).to_le_bytes();
+            }
+        }
+        self.buffers.insert(SumKind::Unrounded, unrounded);
+    }
+
     /// Returns a lane whose result or state is not finite as the error.
     pub fn apply_step(&mut self, step: &Step, total_weight: u64) -> Result<(), InvalidLane> {
         if step.is_rollback() {
+            if step.rounding.is_some() && step.base_rounding.is_none() {
+                self.round_base();
+            }
             return Ok(());
         }
         let (lanes, mut buffers, mut unrounded) = (self.lanes.clone(), Vec::new(), None::<&mut [u8]>);

@@ -2,7 +2,8 @@
 //!
 //! In a round with a step, the last pass yields totals like any other checkpoint. Once they are accepted, each slice's
 //! owner computes the outputs, they are copied, and one more acceptance commits them together. A rollback is a round
-//! without sites whose step copies its base. A step without an optimizer and a base yields the mean, rounded and unrounded.
+//! without sites whose step copies its base, and in an import may round it.
+//! A step without an optimizer and a base yields the mean, rounded and unrounded.
 //!
 //! Invariant: the outputs' names cover every input, so equal keys mean equal bytes here too.
 
