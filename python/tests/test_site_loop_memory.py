@@ -21,7 +21,7 @@ from shardfold._site_loop.updates import UpdateStore
 pytestmark = pytest.mark.timeout(TIMEOUT_SECONDS)
 
 OPTIONS = {"optimizer": SUM_OF_DELTAS, "min_sites": 1, "cutoff": "1h", "deadline": "2h"}
-ELEMENT_COUNT = 30_000_000
+ELEMENT_COUNT = 40_000_000
 
 
 @pytest.fixture(scope="module")
@@ -57,21 +57,21 @@ def measure_copies(client, state_directory, last_round, low_memory):
         client, vector, state_directory=state_directory, last_round=last_round, low_memory=low_memory
     ) as loop:
         for _ in loop:
-            file_counts.append(
-                len([*state_directory.glob("*/buffer-*"), *state_directory.glob("*/*.tensors")])
-            )
+            # One listing, because a save renames a file.
+            paths = list((state_directory / "rank-0-of-1").iterdir())
+            file_counts.append(sum(path.match("buffer-*") or path.match("*.tensors") for path in paths))
             vector += 1
             loop.submit()
     return (read_memory_bytes("VmHWM") - initial_bytes) / vector.nbytes, max(file_counts)
 
 
-@pytest.mark.parametrize(("low_memory", "max_copies"), [(False, 1.5), (True, 0.5)])
-def test_memory_holds_at_most_one_copy(operator, client, tmp_path, low_memory, max_copies):
-    """The transfers' buffers are a part of this small model's copy."""
+@pytest.mark.parametrize(("low_memory", "copy_count"), [(False, 1), (True, 0)])
+def test_memory_holds_at_most_one_copy(operator, client, tmp_path, low_memory, copy_count):
+    """The transfers' buffers take 60 to 90 MB for any model, which is less than one more copy of this one."""
     base = start_rounds(operator, np.zeros(ELEMENT_COUNT, np.float32), max_staleness=2, update_dtype="bf16")
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
         copies, file_count = executor.submit(measure_copies, client, tmp_path, base + 4, low_memory).result()
-    assert copies < max_copies
+    assert int(copies) == copy_count
     assert file_count <= 2 + 5
     assert (operator.fetch_arrays(base + 4)[1]["vector"] == 4).all()
 
