@@ -41,6 +41,27 @@ the next base, and any older pending delta, come from a file. The save and the n
 | Exchange the model with a prepared next start in `submit` | Not built. It needs no disk at all in the pause, but a program may evaluate or change the model after `submit` |
 | The same copy without staleness | Built first, and removed: the next iteration waits for the save anyway, and the copy cost two more passes over memory |
 
+## Result
+
+The memory target is met. **The targets of 3 CPU-seconds per GB and of a pause of two copies are missed, and with staleness the CPU time rose.**
+These are three alternating runs of ba7dadec and f7ab8c05, with [the manual's](../docs/site-loop.md#memory-and-disk) command and a state directory. The 4 GB cases had 20 cores
+together with their cluster, and the others ran beside them on 12.
+
+| Before, after | Copies in memory | CPU-seconds per GB | `submit`, s | Wait and load, s | Period, s |
+|---|---|---|---|---|---|
+| 4 GB, staleness 2, 10 s of training | 4.0 to 5.1, 1.03 to 1.04 | 4.9 to 5.7, 8.2 to 10.3 | 3.5 to 4.0, 0.37 to 0.83 | 1.6 to 1.8, 4.1 to 7.9 | 15.1 to 15.8, 14.5 to 18.5 |
+| 1 GB, staleness 1, `mxfp8`; after with `low_memory` and error feedback | 4.3, 0.13 to 0.14 | 4.3 to 4.4, 5.6 to 6.0 | 0.32 to 0.49, 0.32 to 0.48 | 0.28 to 0.33, 0.13 to 1.6 | 5.6 to 5.8, 5.5 to 7.1 |
+| 1 GB in 10,000 tensors, staleness 0 | 3.2 to 3.3, 0.29 to 0.31 | 8.3 to 12.5, 7.5 to 8.2 | 1.1 to 1.3, 1.2 to 1.5 | | 7.8 to 13.2, 6.8 to 9.3 |
+
+- One 4 GB run of the old version lost its site process, probably for lack of memory, so that row has two.
+- 4 GB without staleness exceeded its limit of 90 s in all six runs, and has no figure. Those interrupted runs left up to 48 GB in tmpfs, which the later ones had less for the page cache.
+- The first row's rise is not explained. Its two rounds may still have created files, whose first write is expensive here. Its load time includes any wait for a round, which
+  the benchmark cannot separate, so the pause at 4 GB is only bounded.
+- On a loaded machine, a build without LTO spent 17% of a site's time decoding compressed downloads, and about 35% in copies, 13 points of them in the kernel. Transfers alone cost
+  about 2 CPU-seconds per GB [without a reference](site-cpu.md#a-faster-codec-fewer-copies-and-a-thread-for-each-site), so 3 needs fewer passes in them too.
+
+The next step is a profile of the first row over ten rounds, with and without `--no-compression`.
+
 ## Many small tensors
 
 With 5,000 tensors of 4 kB in `mxfp8`, a round cost 0.74 ms of CPU time for each tensor, of which 0.42 ms on the training thread. The profile is flat: `state_dict`, the checks of
