@@ -36,6 +36,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The CPU cost of streamed uploads](upload-cpu.md)
 - [Who hashes an upload, and what is left of a byte's cost](upload-hashing.md)
 - [A byte's way through the aggregator](receiver.md)
+- [The fixed costs of 1,800 sites on 128 aggregators](fixed-costs.md)
 - [Threads that follow the load](upload-threads.md)
 - [Stripes and round trips of a distant upload](upload-stripes.md)
 - [Uploads coded against the base round](upload-references.md)
