@@ -44,3 +44,9 @@ A block of 32 values can lie on several ranks.
 | Each rank computes its own shard, and reads only the rest of a cut block from its neighbor | Chosen. Shards whose runs are multiples of 32 values need no traffic |
 
 Each cut end costs a round trip between two ranks. That was not measured on column shards of a large model.
+
+## The effect on the loss
+
+[The docs](../docs/narrow-updates.md#the-effect-on-training) have the losses after 20 rounds. The guess was that `mxfp4` would need error feedback. It did not: against float32 with the same seed,
+it lost 0.0007 to 0.0010 with it and 0.0005 to 0.0014 without, while the seeds differ by 0.010. The mean of 8 sites probably averages much of their independent rounding errors away.
+After 10 rounds the differences were as small. **Untried:** a larger model, hundreds of rounds with a decaying learning rate, and staleness.
