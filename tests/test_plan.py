@@ -34,8 +34,7 @@ def test_narrow_dtypes_shorten_the_transfers_and_their_bounds():
 
 
 def test_names_a_remedy_when_the_round_does_not_close():
-    """With the default memory, the bottleneck of this hardware depends on the seed."""
-    exit_code, plan = run_plan(f"{HARDWARE} --uplink 100KB/s --memory-limit 1GB --period 2m")
+    exit_code, plan = run_plan(f"{HARDWARE} --uplink 100KB/s --period 2m")
     assert exit_code == 0
     assert (plan["bottleneck"], plan["closes_in_time"]) == ("site uplinks", False)
     assert plan["remedies"][0]["change"] == "twice the site uplinks, from 200 KB/s"
