@@ -20,6 +20,9 @@ It uses only fields that aggregators of 0.6.0 report. The options below were com
 **What remains of the median.** `round explain` names stragglers by it, and an aggregator that waits for stragglers is not measured for speed. "Behind" could not replace
 that, because a distant deadline makes no site behind. No drop depends on it. Without the test for a fair share, one site's slow path moved all slices of an aggregator, so that stays too. Reports keep `is_link_suspect`, always set, so that a leader of 0.6.0 drops nobody by the simpler median.
 
+**What failed.** The permitted lag first followed the site timeout as a long queue raises it, up to 30 s. A slow site fills its own uplink's queue, so with a setting of 10 s,
+sites that needed 5 times their allowance were dropped late or not at all. It now follows the setting.
+
 **Given up.**
 
 - In a round of 5 or more, the last one or two sites behind slowed links are dropped even if pongs show the queue. The old rule kept them unless the links had a policer.

@@ -405,6 +405,7 @@ impl Leader {
         let extension = live.review_deadline(round, &self.aggregators, poll_ms, now);
         let limits = site_monitor::Limits {
             site_timeout_ms: site_monitor::compute_site_timeout_ms(state, &self.aggregators),
+            configured_timeout_ms: state.settings.site_timeout_ms,
             deadline_at_ms: live.deadline_at_ms,
             poll_ms,
             update_bytes: live.geometry.get_input_range(0..live.geometry.lane_count).end,

@@ -84,7 +84,7 @@ impl Review<'_> {
     fn is_far_behind(&self, limit: TimeLimit, wait: &SiteWait) -> bool {
         let planned_at_ms = self.round.opened_at_ms.saturating_add(self.round.planned_deadline_ms);
         let outage_ms = self.limits.deadline_at_ms.saturating_sub(planned_at_ms);
-        let (total_ms, timeout_ms) = (self.compute_total_ms(limit, wait), self.limits.get_timeout_ms());
+        let (total_ms, timeout_ms) = (self.compute_total_ms(limit, wait), self.limits.get_max_lag_ms());
         wait.compute_lag_ms(total_ms, timeout_ms) > timeout_ms.saturating_add(outage_ms)
             && !wait.is_catching_up(total_ms)
     }
@@ -161,7 +161,7 @@ impl SiteMonitor {
                 let mut indexes = sites.remove(&site).unwrap_or_default();
                 for &Observation { aggregator, wait, .. } in observations {
                     let total_ms = wait.add_resend_time_ms(allowance_ms).saturating_add(review.get_overtime_ms(limit));
-                    let lag_ms = wait.compute_lag_ms(total_ms, review.limits.get_timeout_ms());
+                    let lag_ms = wait.compute_lag_ms(total_ms, review.limits.get_max_lag_ms());
                     if u128::from(lag_ms) > REPLY_TIMEOUT.as_millis() {
                         indexes.grow_and_insert(aggregator.0);
                     } else if indexes.contains(aggregator.0) {

@@ -42,6 +42,8 @@ pub(super) fn compute_site_timeout_ms(state: &ClusterState, aggregators: &Aggreg
 
 pub(super) struct Limits {
     pub site_timeout_ms: u64,
+    /// The setting, which `compute_site_timeout_ms` has not raised.
+    pub configured_timeout_ms: u64,
     pub deadline_at_ms: UnixMillis,
     /// The longest time between two heartbeats of a site whose calls are not delayed.
     pub poll_ms: u64,

@@ -19,6 +19,11 @@ impl Limits {
         self.site_timeout_ms.max(MIN_PRESENT_TIMEOUT_MS)
     }
 
+    /// A slow site fills the queue of its own uplink, so the reconnection time must not raise the lag that it may have.
+    pub(super) fn get_max_lag_ms(&self) -> u64 {
+        self.configured_timeout_ms.max(MIN_PRESENT_TIMEOUT_MS)
+    }
+
     /// The other half of the timeout is for the heartbeats that tell a failed aggregator from a failed site.
     pub(super) fn get_stall_timeout_ms(&self) -> u64 {
         self.get_timeout_ms() / 2
