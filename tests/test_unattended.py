@@ -210,6 +210,7 @@ def test_settings_change_one_value_at_a_time(cluster):
         ({"keep_rounds": "all"}, {"site_timeout_ms": 60_000, "keep_rounds": None}),
     ]:
         expected |= {"max_norm": None, "max_magnitude": None, "max_norm_ratio": 100, "copies": 3}
+        expected |= {"read_access": "all"}
         assert cluster.run_command("settings", "set", **options).expect_success() == expected
     cluster.run_command("settings", "set", keep_rounds=0).expect_error(EXIT_USAGE, "--keep-rounds")
     cluster.run_command("settings", "set").expect_error(EXIT_USAGE)
