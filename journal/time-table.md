@@ -91,3 +91,22 @@ A tenth of the length overstates the tail, because the site timeout does not shr
 
 The refusals of untrained and diverged updates alone (c250460) took 141.5, 143.7 and 144.9 s, against 128.6, 132.3 and 145.5 s for 0.6.0. That host was contended,
 and each run's period followed its wait for the host's CPUs, so this shows neither a cost nor its absence.
+
+## With batched reads and resends during the site timeout, at a9f31c5
+
+The command and the length are the same, again in three runs that alternated with 0.6.0. [receiver.md](receiver.md) and [start-and-tail.md](start-and-tail.md) have the changes.
+
+| | a9f31c5 | 0.6.0 |
+|---|---|---|
+| Period, three runs | 94.8, **94.8**, 96.1 s | 116.2, **116.3**, 117.1 s |
+| Over the limit of 61.5 s | 1.54 | 1.89 |
+| Seconds until 50%, 90%, 99% and all of the sites have downloaded, in the first run | 27, 48, 52, 52 | |
+| Offered | 30, 51, 56, 58 | |
+| Sent their first byte | 42, 65, 80, 80 | |
+| Sent their last byte | 76, 92, 92, 93 | |
+| Been accepted | 76, 94, 95, 95 | |
+| The busier aggregator's seconds: new bytes; resends; waiting for sites; for the disk | 66; 3; 11; 1 | 64; 19; 7; 14 |
+| Aggregator; site CPU-seconds for each accepted GB | 1.64; 4.09 | 1.98; 3.90 |
+
+The last site to send is again the highest ID. The idle start of about 13 s and the CPU remain. Narrow rounds gained little before [their kernels changed](narrow-costs.md): with BF16 results,
+two runs each took 15.1 minutes in `bf16`, 15.7 in `mxfp8` and 13.9 in `mxfp4`, against 18.2 for float32 deltas.
