@@ -98,6 +98,7 @@ class Options:
     has_cache: bool = False
     has_narrow_dtypes: bool = False
     has_setting_changes: bool = False
+    copy_count: int | None = None
 
     def list_kinds(self) -> list[str]:
         kinds = self.kinds or (BASIC_KINDS if self.is_basic else FAILURE_KINDS)
@@ -198,6 +199,7 @@ class _Harness:
             memory_limit=f"{self.options.memory_limit_bytes}B",
             site_timeout=f"{self.options.site_timeout_seconds}s",
             keep_rounds=KEEP_ROUNDS,
+            copies=self.options.copy_count,
         )
         model_path.unlink()
         for index in range(host_count or 0):

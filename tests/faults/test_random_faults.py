@@ -86,6 +86,9 @@ def test_checker_catches_planted_bug(tmp_path, planted_bug, kind, expected_promi
 
 
 def test_checker_catches_two_copies_on_one_host(tmp_path):
-    options = Options(2, round_count=1, host_count=2, kinds=("pause",), failpoints="bug-one-domain=return")
+    """A third copy would be on the other host, and hide the planted bug once it has arrived."""
+    options = Options(
+        2, round_count=1, host_count=2, kinds=("pause",), failpoints="bug-one-domain=return", copy_count=2
+    )
     violations = check_history(read_history([record_history(tmp_path / "run", options)]))
     assert "P1" in {violation.promise for violation in violations}, violations
