@@ -16,7 +16,7 @@ use shardfold_config::sync_directory;
 use shardfold_core::ids::UnixMillis;
 use shardfold_core::protocol::metadata::ClusterTime;
 
-use crate::storage::{decode_record, encode_record};
+use crate::record::{decode_record, encode_record};
 
 const CLOCK_FILE: &str = "clock";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";

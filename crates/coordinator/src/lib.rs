@@ -2,7 +2,9 @@
 
 mod clock;
 mod consensus;
+mod metrics;
 mod monitor;
+mod record;
 mod service;
 mod storage;
 mod types;
@@ -13,14 +15,15 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use consensus::{Peers, RaftNode};
 use futures::future::BoxFuture;
-use monitor::Metrics;
+use metrics::Metrics;
+use record::StorageError;
 pub use service::compute_site_connection_limit;
 use service::{Keys, Service, serve_connections};
 use shardfold_config::CoordinatorConfig;
 use shardfold_core::identity::Identity;
 use shardfold_core::settings::Genesis;
 use shardfold_transport::{TlsContext, bind_listener};
-use storage::{Storage, StorageError};
+use storage::Storage;
 pub use storage::{restore_backup, write_backup_header, write_backup_record};
 
 /// Writes the first state of a new cluster to `config.data_directory`. Call it once for each coordinator in `genesis`.

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
+use super::Raft;
 use super::{RaftNode, get_metrics};
-use crate::types::Raft;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Above the timeout of a call between coordinators, so a disk this slow is already of no use to Raft.

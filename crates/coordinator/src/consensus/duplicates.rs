@@ -18,7 +18,8 @@ use shardfold_core::ids::NodeName;
 
 use super::RaftNode;
 use super::peer::{PeerClient, PeerRequest};
-use crate::storage::{decode_record, encode_record, exit_on_write_error};
+use crate::record::{decode_record, encode_record};
+use crate::storage::exit_on_write_error;
 
 const BOOT_IDS_FILE: &str = "boot-ids";
 /// Each restart of a peer adds one.

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{sleep, timeout};
 
+use super::Raft;
 use super::RaftNode;
-use crate::types::{self, Raft};
+use crate::types::{self};
 
 const FIRST_CAMPAIGN_INTERVAL: Duration = Duration::from_millis(50);
 const FIRST_CAMPAIGN_ATTEMPT_COUNT: u32 = 5;

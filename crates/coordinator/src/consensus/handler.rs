@@ -8,13 +8,22 @@ use shardfold_core::gate::Floor;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::NodeName;
 use shardfold_core::leader::Attempt;
+use shardfold_core::protocol::control::{Request, Response};
 
 use super::RaftNode;
 use super::peer::{Envelope, PROBE_PADDING_BYTES, PeerRequest, PeerResponse, RaftRequest};
 use crate::clock::get_boot_time;
-use crate::service::Service;
-use crate::storage::{decode_record, encode_record, verify_record};
+use crate::record::{decode_record, encode_record, verify_record};
 use crate::types::{self, NO_RAFT_ID, RaftId, Snapshot, Types, Vote};
+
+/// Answers the requests that a follower relays.
+pub trait RelayHandler {
+    async fn handle_aggregator_request(&self, aggregator: NodeName, request: &Request) -> Response;
+
+    /// `identity` is that of a site or an operator, or `None` for a peer without a certificate.
+    async fn handle_client_request(&self, identity: Option<&Identity>, request: &Request, attempt: Attempt)
+    -> Response;
+}
 
 /// The state of one connection from another coordinator.
 pub struct PeerSession {
@@ -31,9 +40,13 @@ impl PeerSession {
     }
 
     /// Returns the encoded response to an encoded request.
-    pub async fn handle_frame(&mut self, service: &Service, frame: &[u8]) -> Vec<u8> {
-        let raft_node = service.get_raft_node();
-        let result = self.handle_request(service, &raft_node, frame).await;
+    pub async fn handle_frame(
+        &mut self,
+        raft_node: &RaftNode,
+        relay_handler: &impl RelayHandler,
+        frame: &[u8],
+    ) -> Vec<u8> {
+        let result = self.handle_request(raft_node, relay_handler, frame).await;
         let message = result.unwrap_or_else(|error| PeerResponse::Refused(error.to_string()));
         self.responded_at_ms = get_boot_time();
         let is_probe = matches!(message, PeerResponse::Pong) && frame.len() > PROBE_PADDING_BYTES;
@@ -43,8 +56,8 @@ impl PeerSession {
 
     async fn handle_request(
         &mut self,
-        service: &Service,
         raft_node: &RaftNode,
+        relay_handler: &impl RelayHandler,
         frame: &[u8],
     ) -> anyhow::Result<PeerResponse> {
         let Envelope { boot_id, message: request, .. } = decode_record(frame)?;
@@ -77,7 +90,7 @@ impl PeerSession {
             }
             PeerRequest::Relay { aggregator, request } => {
                 self.check_revocation(raft_node)?;
-                let response = service.handle_request(Some(&Identity::Aggregator(aggregator)), &request).await;
+                let response = relay_handler.handle_aggregator_request(aggregator, &request).await;
                 Ok(PeerResponse::Relayed(Box::new(response)))
             }
             PeerRequest::RelayClient { identity, request, max_age_ms, is_repetition } => {
@@ -85,7 +98,7 @@ impl PeerSession {
                 let (tag, request) = request.split_tag();
                 let attempt =
                     Attempt { tag, sent_after_ms: self.responded_at_ms.saturating_sub(max_age_ms), is_repetition };
-                let response = service.handle_relayed_request(identity.as_ref(), request, attempt).await;
+                let response = relay_handler.handle_client_request(identity.as_ref(), request, attempt).await;
                 Ok(PeerResponse::Relayed(Box::new(response)))
             }
             PeerRequest::GetReport { fence_term } => {

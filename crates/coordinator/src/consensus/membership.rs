@@ -16,9 +16,10 @@ use shardfold_core::protocol::control::LONG_POLL_MS;
 use shardfold_core::protocol::view::NodeState;
 use shardfold_core::settings::NodeRole;
 
+use super::Raft;
 use super::peer::{JoinOutcome, PeerClient, PeerRequest, PeerResponse};
 use super::{LEADER_TIMEOUT, RaftNode, get_metrics};
-use crate::types::{Member, Raft, RaftId, Types};
+use crate::types::{Member, RaftId, Types};
 
 const JOIN_INTERVAL: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);

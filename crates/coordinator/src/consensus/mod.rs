@@ -20,7 +20,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 pub use continuity::Continuity;
-pub use handler::PeerSession;
+pub use handler::{PeerSession, RelayHandler};
 pub use handover::ClientKind;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics, ServerState};
@@ -30,8 +30,8 @@ use shardfold_core::gate::Floor;
 use shardfold_core::ids::NodeName;
 
 use crate::clock::ClusterClock;
-use crate::storage::Storage;
-use crate::types::{Member, Raft, Types};
+use crate::storage::{StateMachine, Storage};
+use crate::types::{Member, Types};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 100;
 /// A follower campaigns after the leader's lease, which equals the maximum, plus a timeout from this range: 1.5 to
@@ -39,6 +39,8 @@ const HEARTBEAT_INTERVAL_MS: u64 = 100;
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 600..900;
 /// How long a leader counts as present without any sign of it, to itself and to its followers.
 pub const LEADER_TIMEOUT: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.end + ELECTION_TIMEOUT_MS.start);
+
+pub type Raft = openraft::Raft<Types, StateMachine>;
 
 /// A coordinator under one Raft ID.
 pub struct RaftNode {

@@ -31,7 +31,8 @@ use tokio_util::sync::CancellationToken;
 use super::ClientKind;
 use super::duplicates::{BootId, BootIdStore};
 use crate::clock::ClockReading;
-use crate::storage::{HistoryRow, decode_record, encode_record};
+use crate::record::{decode_record, encode_record};
+use crate::storage::HistoryRow;
 use crate::types::{Member, RaftId, SnapshotMeta, Types, Vote};
 
 /// A call's timeout is this, plus the time that its request takes at `MIN_BYTES_PER_SECOND`.

@@ -20,9 +20,10 @@ use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::view::NodeState;
 use shardfold_transport::apply_jitter;
 
+use super::Raft;
 use super::peer::{PeerClient, PeerRequest, PeerResponse};
 use super::{RaftNode, get_metrics};
-use crate::types::{Member, Raft};
+use crate::types::Member;
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// A voter is reachable while its last answer is at most this old.

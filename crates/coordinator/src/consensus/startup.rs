@@ -10,10 +10,11 @@ use futures::stream::FuturesUnordered;
 use shardfold_core::gate::{Ballot, Decision, Floor, Gate, LogPosition, Report};
 use shardfold_core::ids::NodeName;
 
+use super::Raft;
 use super::network::Network;
 use super::peer::{PeerClient, PeerRequest, PeerResponse};
 use super::{Continuity, RaftNode, build_config};
-use crate::types::{NO_RAFT_ID, Raft, Vote};
+use crate::types::{NO_RAFT_ID, Vote};
 
 /// The pause between two requests to one peer doubles within this range.
 const REPORT_INTERVAL: std::ops::Range<Duration> = Duration::from_millis(10)..Duration::from_millis(100);

@@ -1,15 +1,14 @@
 //! The plain HTTP endpoint at `monitor_listen`: metrics, the health check and the status page.
 
-mod metrics;
 mod page;
 mod past_round;
+mod registry;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use metrics::Metrics;
-use metrics::{StateCollector, build_registry};
 use parking_lot::Mutex;
+use registry::{StateCollector, build_registry};
 use shardfold_config::CoordinatorConfig;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{Request, Response};

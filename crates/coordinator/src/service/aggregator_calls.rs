@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use crate::clock::{ClockReading, ClockSample, get_boot_time};
 use crate::consensus::RaftNode;
-use crate::storage::decode_record;
+use crate::record::decode_record;
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// An aggregator that is down delays a leader by this, once after a reboot of all coordinators.

@@ -11,7 +11,8 @@ use shardfold_transport::pki::CertificateAuthority;
 use shardfold_transport::renewal::{Renewer, read_authority};
 use shardfold_transport::{ControlClient, TlsContext};
 
-use crate::storage::{StateMachine, decode_record, encode_record};
+use crate::record::{decode_record, encode_record};
+use crate::storage::StateMachine;
 
 /// Has the number of retired CAs, which a start needs before the log is applied. The configuration file may be older.
 const RETIREMENT_FILE: &str = "retired-cas";

@@ -25,9 +25,10 @@ use super::backups::BackupStates;
 use super::connections::ConnectionTable;
 use super::history_reader::HistoryReader;
 use crate::clock::{ClockSample, get_boot_time, get_wall_time};
+use crate::consensus::Raft;
 use crate::consensus::{LEADER_TIMEOUT, RaftNode};
-use crate::monitor::Metrics;
-use crate::types::{Proposal, Raft, Vote};
+use crate::metrics::Metrics;
+use crate::types::{Proposal, Vote};
 
 /// How often leadership is confirmed when no read needs it.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(200);

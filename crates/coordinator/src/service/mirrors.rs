@@ -19,7 +19,7 @@ use super::history_reader::HistoryReader;
 use super::record_holders::RecordHolders;
 use super::restore_check::{build_start_response, propose_command};
 use crate::consensus::RaftNode;
-use crate::storage::encode_record;
+use crate::record::encode_record;
 
 const CHUNK_BYTES: usize = 256 << 10;
 const CACHED_PART_COUNT: usize = 4;

@@ -31,6 +31,7 @@ use shardfold_core::cluster::Command;
 use shardfold_core::error::Result;
 use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::identity::Identity;
+use shardfold_core::ids::NodeName;
 use shardfold_core::leader::{
     Attempt, Step, build_leaderless_status, check_operator_role, compute_site_poll_ms, is_linearizable,
 };
@@ -40,10 +41,10 @@ use shardfold_core::settings::NodeRole;
 use shardfold_transport::receipt::sign_inclusion;
 
 use crate::clock::get_boot_time;
-use crate::consensus::{ClientKind, PeerClient, PeerRequest, RaftNode};
-use crate::monitor::Metrics;
+use crate::consensus::Raft;
+use crate::consensus::{ClientKind, PeerClient, PeerRequest, RaftNode, RelayHandler};
+use crate::metrics::Metrics;
 use crate::storage::build_rows_record;
-use crate::types::Raft;
 
 /// A relayed poll occupies one of the follower's shared connections, so it is held only for this long.
 const RELAYED_POLL_MS: u64 = 250;
@@ -370,16 +371,6 @@ impl Service {
         response.unwrap_or_else(|| self.redirect_request(identity, request))
     }
 
-    /// Like `handle_request`, for a request of a site or an operator that a follower has relayed.
-    pub async fn handle_relayed_request(
-        &self,
-        identity: Option<&Identity>,
-        request: &Request,
-        attempt: Attempt,
-    ) -> Response {
-        self.handle_and_store(identity, request, attempt, RELAYED_POLL_MS).await
-    }
-
     /// Like `handle_poll`. The response to a site or an operator waits until aggregators store what it reflects.
     async fn handle_and_store(
         &self,
@@ -433,6 +424,21 @@ impl Service {
             }
             (leader, ..) => Response::NotLeader(leader),
         }
+    }
+}
+
+impl RelayHandler for Service {
+    async fn handle_aggregator_request(&self, aggregator: NodeName, request: &Request) -> Response {
+        self.handle_request(Some(&Identity::Aggregator(aggregator)), request).await
+    }
+
+    async fn handle_client_request(
+        &self,
+        identity: Option<&Identity>,
+        request: &Request,
+        attempt: Attempt,
+    ) -> Response {
+        self.handle_and_store(identity, request, attempt, RELAYED_POLL_MS).await
     }
 }
 

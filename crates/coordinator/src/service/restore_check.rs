@@ -24,8 +24,9 @@ use tokio_util::task::AbortOnDropHandle;
 use super::mirrors::check_position_report;
 use super::recovery::{Findings, recover_state};
 use crate::clock::get_boot_time;
+use crate::consensus::Raft;
 use crate::consensus::{Continuity, RaftNode, get_metrics};
-use crate::types::{Proposal, Raft};
+use crate::types::Proposal;
 
 /// How long every aggregator is awaited before a quorum of them is enough.
 const GRACE_PERIOD: Duration = Duration::from_secs(2);

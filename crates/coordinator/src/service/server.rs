@@ -172,7 +172,7 @@ async fn serve_peer(connection: Connection, service: &Service, mut session: Peer
         let request: ByteBuf = timeout(REQUEST_TIMEOUT, reader.read_message(MAX_CONTROL_MESSAGE_BYTES)).await??;
         check_hello(service, identity.as_ref(), &reader).map_err(io::Error::other)?;
         // Boxed, so that the tasks of site connections do not reserve the memory of this future.
-        let response = Box::pin(session.handle_frame(service, &request)).await;
+        let response = Box::pin(session.handle_frame(&service.get_raft_node(), service, &request)).await;
         timeout(RESPONSE_TIMEOUT, writer.send_message(&ByteBuf::from(response))).await??;
     }
 }

@@ -18,10 +18,11 @@ use shardfold_transport::ca_chain::is_same_cluster;
 
 use super::state_machine::Applied;
 use super::{
-    HISTORY_FILE, HistoryFile, HistoryRow, RAFT_DIRECTORY, RANDOM_RAFT_IDS, StateMachine, StorageError, decode_record,
-    discard_directory, encode_record, open_database, preserve_discarded_directory, write_first_state,
+    HISTORY_FILE, HistoryFile, HistoryRow, RAFT_DIRECTORY, RANDOM_RAFT_IDS, StateMachine, discard_directory,
+    open_database, preserve_discarded_directory, write_first_state,
 };
 use crate::clock::get_wall_time;
+use crate::record::{StorageError, decode_record, encode_record};
 use crate::types::{LogId, NO_RAFT_ID, Snapshot, Vote};
 
 /// For feature version 5 and later. Releases up to 0.4.0 check no feature version, so they must refuse this value.

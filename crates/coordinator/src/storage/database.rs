@@ -6,7 +6,7 @@ use std::path::Path;
 use redb::{ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use serde::{Deserialize, Serialize};
 
-use super::record::{StorageError, decode_record, encode_record};
+use crate::record::{StorageError, decode_record, encode_record};
 use crate::types::{Entry, LogId, RaftId, Vote};
 
 const HEADER_TABLE: TableDefinition<(), &[u8]> = TableDefinition::new("header");

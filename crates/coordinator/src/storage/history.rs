@@ -22,7 +22,7 @@ use shardfold_core::protocol::records::ActionRecord;
 use shardfold_core::protocol::view::RoundSummary;
 
 use super::database::open_checked_file;
-use super::record::{StorageError, decode_record, encode_record, verify_record};
+use crate::record::{StorageError, decode_record, encode_record, verify_record};
 
 /// The version that wrote a row, and the row's round. An action has round 0.
 pub type RowKey = (Version, RoundId);

@@ -6,7 +6,6 @@ mod events;
 mod fingerprint;
 mod history;
 mod log_store;
-mod record;
 mod state_machine;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -22,7 +21,6 @@ use database::{Change, Database, Header};
 pub use history::{HistoryFile, HistoryRow};
 pub use log_store::LogStore;
 use prometheus_client::metrics::histogram::Histogram;
-pub use record::{StorageError, decode_record, encode_record, verify_record};
 use shardfold_config::write_private_file;
 use shardfold_core::cluster::{ClusterState, Command};
 use shardfold_core::gate::{Report, Voters};
@@ -30,6 +28,7 @@ use shardfold_core::ids::{NodeName, Version};
 use shardfold_core::settings::{Genesis, NodeRole};
 pub use state_machine::{Applied, StateMachine};
 
+use crate::record::{StorageError, encode_record};
 use crate::types::{self, LogId, Member, Membership, NO_RAFT_ID, RaftId, SnapshotMeta, StoredMembership, Vote};
 
 const RAFT_DIRECTORY: &str = "raft";

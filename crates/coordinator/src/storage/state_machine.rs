@@ -17,8 +17,8 @@ use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 
 use super::events::apply_proposal;
-use super::record::{StorageError, decode_record, encode_record};
 use super::{HistoryFile, exit_on_write_error};
+use crate::record::{StorageError, decode_record, encode_record};
 use crate::types::{Entry, LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 
 /// About the encoded size of an offer, the most frequent entry.

@@ -1,4 +1,4 @@
-//! The coordinator's Prometheus metrics. None is labeled by site or round.
+//! The registry of the coordinator's Prometheus metrics. None is labeled by site or round.
 
 use std::fmt;
 use std::sync::Arc;
@@ -8,9 +8,7 @@ use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
-use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use shardfold_core::protocol::view::{ClusterStatus, Health, NodeState, RoundMetrics};
 use shardfold_core::settings::NodeRole;
@@ -18,37 +16,7 @@ use shardfold_core::settings::NodeRole;
 use crate::consensus::get_metrics;
 use crate::service::Service;
 
-/// The metrics that are updated where they happen. Clones share them.
-#[derive(Clone)]
-pub struct Metrics {
-    pub connection_count: Gauge,
-    pub evicted_connections: Counter,
-    pub busy_replies: Counter,
-    pub requests: Counter,
-    pub leaderships: Counter,
-    pub log_commit_seconds: Histogram,
-    pub proposal_seconds: Histogram,
-    pub tick_seconds: Histogram,
-}
-
-impl Default for Metrics {
-    fn default() -> Self {
-        // From 0.1 ms to 6.6 s.
-        let build_histogram = || Histogram::new(exponential_buckets(1e-4, 4.0, 9));
-        Self {
-            connection_count: Gauge::default(),
-            evicted_connections: Counter::default(),
-            busy_replies: Counter::default(),
-            requests: Counter::default(),
-            leaderships: Counter::default(),
-            log_commit_seconds: build_histogram(),
-            proposal_seconds: build_histogram(),
-            tick_seconds: build_histogram(),
-        }
-    }
-}
-
-/// Reads the other metrics when they are scraped.
+/// Reads the metrics of Raft and of the cluster when they are scraped.
 pub struct StateCollector {
     pub service: Arc<Service>,
     /// The latest status, while this coordinator leads.
