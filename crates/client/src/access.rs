@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 use std::path::Path;
-use std::time::Duration;
 
 use shardfold_config::{Credentials, IdentityFile, Profile};
 use shardfold_core::digest::Digest;
@@ -26,12 +25,6 @@ impl Client {
         let mut client = Self::new(&Profile::load(path)?)?;
         client.control.follow_profile(path, client.tls.clone());
         Ok(client)
-    }
-
-    pub(crate) async fn call_and_renew(&self, request: &Request, retry_for: Duration) -> Result<Response> {
-        let response = self.control.call(request, retry_for).await?;
-        self.control.renew_due_certificate().await;
-        Ok(response)
     }
 
     pub fn get_credentials(&self) -> Credentials {

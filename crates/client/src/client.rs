@@ -1,29 +1,27 @@
 //! One identity's handle to one cluster.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use shardfold_config::Profile;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::Identity;
+use shardfold_core::ids::{RoundId, UnixMillis};
+use shardfold_core::model::{Model, ModelName};
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_core::protocol::view::Endpoint;
-use shardfold_transport::{
-    ControlClient, ExpectedPeer, FrameReader, FrameWriter, RateLimiter, TlsContext, TrafficClass,
-};
+use shardfold_transport::{ControlClient, TlsContext};
+use tokio::sync::OnceCell;
 
 use crate::control::ReloadingControl;
-use crate::model::ModelCache;
+use crate::dialer::Dialer;
 use crate::ranks::RankGroup;
-use crate::step_count::StepCountCache;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a call that has already reached the cluster waits out an outage of the coordinators.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(60 * 60);
-/// The largest message from an aggregator.
-pub(crate) const MAX_DATA_MESSAGE_BYTES: usize = 64 << 10;
 
 /// Clones share the connections to the coordinators and the cached model.
 #[derive(Clone)]
@@ -39,6 +37,19 @@ pub struct Client {
     pub(crate) step_count: StepCountCache,
 }
 
+#[derive(Clone, Default)]
+pub(crate) struct ModelCache {
+    /// `None` selects the current model, which any publish can change.
+    pub round: Option<RoundId>,
+    /// The name and the vector of the model of `round`.
+    pub header: Arc<OnceCell<(ModelName, Arc<VectorSpec>)>>,
+    /// The last model that any clone of the client has downloaded.
+    pub last_model: Arc<Mutex<Option<(ModelName, Model)>>>,
+}
+
+/// The last round that was counted, with its opening time because a restore can reuse a number, and its count.
+pub(crate) type StepCountCache = Arc<Mutex<Option<((RoundId, UnixMillis), u64)>>>;
+
 /// Extracts the expected variant from a `Response`.
 macro_rules! expect_response {
     ($response:expr, $pattern:pat => $value:expr) => {
@@ -52,11 +63,6 @@ pub(crate) use expect_response;
 
 pub(crate) fn build_response_error(expected: &str) -> Error {
     Error::new(ErrorCode::Unavailable, format!("the coordinator's response is not {expected}"))
-}
-
-/// Returns a power of two from 1 KiB to `max_bytes` that is at most 20 ms of traffic, so that a limited rate is even.
-pub(crate) fn choose_chunk_bytes(limiter: &RateLimiter, max_bytes: u64) -> u64 {
-    limiter.get_rate().map_or(max_bytes, |rate| 1 << (rate / 50).clamp(1 << 10, max_bytes).ilog2())
 }
 
 impl Client {
@@ -106,19 +112,13 @@ impl Client {
         Ok(response)
     }
 
-    pub(crate) async fn connect_aggregator(&self, endpoint: &Endpoint) -> io::Result<(FrameReader, FrameWriter)> {
-        self.control.prepare_dial().await;
-        connect_endpoint(&self.tls, endpoint).await
+    async fn call_and_renew(&self, request: &Request, retry_for: Duration) -> Result<Response> {
+        let response = self.control.call(request, retry_for).await?;
+        self.control.renew_due_certificate().await;
+        Ok(response)
     }
 
-    /// Connects for a download, which a busy aggregator admits after uploads.
-    pub(crate) async fn connect_holder(&self, endpoint: &Endpoint) -> io::Result<(FrameReader, FrameWriter)> {
-        self.control.prepare_dial().await;
-        connect_endpoint(&self.tls.clone().with_traffic_class(TrafficClass::Reader), endpoint).await
+    pub(crate) fn create_dialer(&self) -> Dialer {
+        Dialer::new(self.tls.clone(), self.control.clone())
     }
-}
-
-async fn connect_endpoint(tls: &TlsContext, endpoint: &Endpoint) -> io::Result<(FrameReader, FrameWriter)> {
-    // Boxed, so that the handshake's state does not stay in the task for the life of the connection.
-    Ok(Box::pin(tls.connect(&endpoint.address, ExpectedPeer::Aggregator(endpoint.node.clone()))).await?.split())
 }

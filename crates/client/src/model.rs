@@ -4,7 +4,6 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::VectorSpec;
@@ -13,23 +12,12 @@ use shardfold_core::layout::{Layout, TensorSpec};
 use shardfold_core::model::{Model, ModelName};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::view::RoundView;
-use tokio::sync::OnceCell;
 
-use crate::archive;
 use crate::client::{Client, expect_response};
 use crate::files::{TensorSet, find_stored_parts, iterate_tied_names};
 use crate::parallel::run_blocking;
 use crate::source::{RangeSource, Update};
-
-#[derive(Clone, Default)]
-pub(crate) struct ModelCache {
-    /// `None` selects the current model, which any publish can change.
-    round: Option<RoundId>,
-    /// The name and the vector of the model of `round`.
-    header: Arc<OnceCell<(ModelName, Arc<VectorSpec>)>>,
-    /// The last model that any clone of the client has downloaded.
-    last_model: Arc<Mutex<Option<(ModelName, Model)>>>,
-}
+use crate::stored_object;
 
 impl Client {
     /// Returns a clone whose model is that of `round`.
@@ -116,9 +104,9 @@ pub(crate) async fn open_tensors(update: Update) -> Result<TensorSet> {
     match update {
         Update::Source(_) => Err(Error::new(ErrorCode::InvalidArgument, "this call needs named tensors")),
         Update::Path(ref path)
-            if let Some(url) = path.to_str().filter(|text| text.starts_with(archive::URL_PREFIX)) =>
+            if let Some(url) = path.to_str().filter(|text| text.starts_with(stored_object::URL_PREFIX)) =>
         {
-            archive::open_tensors(url).await
+            stored_object::open_tensors(url).await
         }
         Update::Path(path) => run_blocking(move || TensorSet::open(&path)).await,
         Update::Tensors(tensors) => run_blocking(move || TensorSet::from_memory(tensors)).await,

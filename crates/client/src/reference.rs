@@ -9,29 +9,21 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardfold_codec::{Codec, Format, encode_block};
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::RoundId;
 use shardfold_core::layout::Layout;
 use shardfold_core::model::Model;
-use shardfold_core::pooled_buffer::PooledBuffer;
-use shardfold_core::protocol::download::compute_reference_checksum;
-use shardfold_transport::DiskWaitBudget;
 
 use crate::cache_file::CacheFile;
 use crate::client::Client;
-use crate::fetch::RoundResult;
 use crate::files::{FLAT_TENSOR_NAME, TensorSet};
 use crate::model::open_tensors;
 use crate::parallel::run_blocking;
 use crate::source::{RangeSource, Update};
-use crate::submit::SubmitOptions;
 
 /// A smaller result is not worth a record.
 const MIN_RECORDED_BYTES: u64 = 1 << 20;
-/// After this many consecutive blocks that the reference did not help, as with deltas, it is read for one in so many.
-const PROBE_BLOCK_COUNT: u32 = 16;
 
 #[derive(Serialize, Deserialize)]
 struct FetchRecord {
@@ -41,9 +33,9 @@ struct FetchRecord {
 }
 
 pub(crate) struct Reference {
-    source: Arc<dyn RangeSource>,
+    pub source: Arc<dyn RangeSource>,
     /// `None` if the caller named the reference, which is then presumed to be the aggregators'.
-    round: Option<RoundId>,
+    pub round: Option<RoundId>,
 }
 
 fn compute_fingerprint(path: &Path) -> Option<Digest> {
@@ -90,9 +82,9 @@ impl Client {
     }
 
     /// Makes `output` the default reference of this identity's submits.
-    pub(crate) async fn record_fetch(&self, result: &RoundResult, output: &Path) {
-        let Some(file) = self.locate_fetch_record().filter(|_| result.byte_count >= MIN_RECORDED_BYTES) else { return };
-        let (round, path) = (result.round, std::path::absolute(output));
+    pub(crate) async fn record_fetch(&self, round: RoundId, byte_count: u64, output: &Path) {
+        let Some(file) = self.locate_fetch_record().filter(|_| byte_count >= MIN_RECORDED_BYTES) else { return };
+        let path = std::path::absolute(output);
         let store_record = move || {
             let path = path?;
             let fingerprint = compute_fingerprint(&path).ok_or(io::ErrorKind::NotFound)?;
@@ -108,10 +100,9 @@ impl Client {
         &self,
         round: RoundId,
         layout_id: Digest,
-        options: &SubmitOptions,
+        given: Option<&Update>,
     ) -> Option<Reference> {
-        let (update, reference_round) = match &options.reference {
-            _ if options.is_uncompressed => return None,
+        let (update, reference_round) = match given {
             Some(update) => (update.clone(), None),
             None => {
                 let file = self.locate_fetch_record()?;
@@ -126,54 +117,5 @@ impl Client {
             Err(error) => tracing::debug!("the last fetched result is not a reference: {error}"),
         }
         None
-    }
-}
-
-/// The encoder of one upload connection.
-#[derive(Default)]
-pub(crate) struct UploadEncoder {
-    /// The reference, while the aggregator offers to decode against it.
-    source: Option<Arc<dyn RangeSource>>,
-    wait_budget: DiskWaitBudget,
-    /// The blocks since the reference last made one smaller.
-    miss_count: u32,
-}
-
-impl UploadEncoder {
-    /// Applies `UploadCommand::SetReference`.
-    pub fn set_reference(&mut self, reference: Option<&Reference>, offered_round: Option<RoundId>) {
-        let is_offered =
-            |reference: &&Reference| offered_round.is_some() && reference.round.or(offered_round) == offered_round;
-        self.source = reference.filter(is_offered).map(|reference| reference.source.clone());
-    }
-
-    /// Encodes the `block` at `offset` of the update into `output`, unless the codec is `Raw`. Also returns the checksum
-    /// of the reference's block, if the codec needs that.
-    pub async fn encode_block(
-        &mut self,
-        block: &[u8],
-        offset: u64,
-        format: Format,
-        output: &mut Vec<u8>,
-    ) -> (Codec, Option<u64>) {
-        let is_due = self.miss_count < PROBE_BLOCK_COUNT || self.miss_count.is_multiple_of(PROBE_BLOCK_COUNT);
-        let reference = if is_due { self.read_reference(offset, block.len()).await } else { None };
-        let (codec, _) = encode_block(block, format, reference.as_deref(), output);
-        let used_reference = reference.as_deref().filter(|_| matches!(codec, Codec::Difference(_)));
-        let checksum = used_reference.map(compute_reference_checksum);
-        let is_miss = reference.is_some() || !is_due;
-        self.miss_count = if checksum.is_some() { 0 } else { self.miss_count.wrapping_add(is_miss.into()) };
-        (codec, checksum)
-    }
-
-    async fn read_reference(&self, offset: u64, length: usize) -> Option<PooledBuffer> {
-        let source = self.source.as_ref().filter(|_| self.wait_budget.permits_wait())?;
-        let mut buffer = PooledBuffer::new(length);
-        if source.try_read_range(offset, &mut buffer).ok()? {
-            return Some(buffer);
-        }
-        let source = source.clone();
-        let reading = run_blocking(move || source.read_range(offset, &mut buffer).map(|()| buffer));
-        self.wait_budget.wait_for_read(reading).await.ok()?.ok()
     }
 }

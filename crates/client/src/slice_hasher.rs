@@ -10,7 +10,7 @@ use shardfold_core::geometry::{Geometry, Run, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::LaneType;
 
-use crate::verify::{decode_values, encode_values};
+use crate::values::{decode_values, encode_values};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum HashKind {

@@ -1,16 +1,10 @@
 //! Counts the steps in a round's Adam state, which a bias correction needs.
 
-use std::sync::Arc;
-
-use parking_lot::Mutex;
 use shardfold_core::error::{ErrorCode, Result};
-use shardfold_core::ids::{RoundId, UnixMillis};
+use shardfold_core::ids::RoundId;
 use shardfold_core::step::Algorithm;
 
 use crate::client::Client;
-
-/// The last round that was counted, with its opening time because a restore can reuse a number, and its count.
-pub(crate) type StepCountCache = Arc<Mutex<Option<((RoundId, UnixMillis), u64)>>>;
 
 impl Client {
     /// Follows the bases of `round` back to the first Adam step, or to a round without a record.

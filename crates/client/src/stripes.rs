@@ -6,9 +6,10 @@ use std::time::Duration;
 use shardfold_core::error::Result;
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::Endpoint;
-use shardfold_transport::{FrameReader, FrameWriter, apply_jitter, get_retry_delay, scale_timeout};
+use shardfold_transport::{FrameReader, FrameWriter};
 
-use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
+use crate::client::Client;
+use crate::dialer::read_admission;
 
 /// How many flows a distant site uses in each direction, unless it has more aggregators than that.
 pub(crate) const TARGET_FLOW_COUNT: u64 = 32;
@@ -25,7 +26,6 @@ const DEFAULT_UPLOAD_RATE: u64 = 1_250_000_000;
 const MAX_STRIPE_COUNT: u64 = 32;
 /// Below this round trip, a stock kernel's window lets one flow carry more than a core can encrypt.
 pub(crate) const MIN_STRIPED_ROUND_TRIP: Duration = Duration::from_millis(3);
-const REPLY_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(crate) struct StripedStream {
     pub reader: FrameReader,
@@ -48,11 +48,6 @@ fn choose_stripe_count(round_trip: Duration, target_count: u64, byte_count: u64,
     (lossy_count / target_count).max(window_count.div_ceil(target_count)).min(MAX_STRIPE_COUNT) as u32
 }
 
-async fn read_reply(reader: &mut FrameReader) -> io::Result<Result<u64>> {
-    let timeout = scale_timeout(reader.get_socket(), REPLY_TIMEOUT)?;
-    tokio::time::timeout(timeout, reader.read_message(MAX_DATA_MESSAGE_BYTES)).await?
-}
-
 impl Client {
     /// Sends `request` on a new connection, which is one of `target_count` that together send `byte_count` bytes.
     pub(crate) async fn open_striped_stream(
@@ -63,7 +58,8 @@ impl Client {
         byte_count: u64,
         max_rate: Option<u64>,
     ) -> io::Result<Result<StripedStream>> {
-        let (mut reader, mut writer) = self.connect_aggregator(endpoint).await?;
+        let dialer = self.create_dialer();
+        let (mut reader, mut writer) = dialer.connect_aggregator(endpoint).await?;
         // A new connection's own round trip includes the queue of a full link, which stripes would overflow.
         let queued_round_trip = writer.get_round_trip()?;
         let round_trip = self.tls.get_lowest_round_trip(&endpoint.address).unwrap_or(queued_round_trip);
@@ -79,36 +75,22 @@ impl Client {
             writer.queue_message(&DataRequest::Stripe { stream, count })?;
         }
         writer.send_message(request).await?;
-        let mut grant = if count > 1 { read_reply(&mut reader).await? } else { Ok(0) };
+        let mut grant = if count > 1 { read_admission(&mut reader).await? } else { Ok(0) };
         if grant.is_ok() {
-            grant = read_reply(&mut reader).await?.and(grant);
+            grant = read_admission(&mut reader).await?.and(grant);
         }
         let granted_count = match grant {
             Ok(granted_count) => granted_count.min(count.into()) as usize,
             Err(error) => return Ok(Err(error)),
         };
         let Some(group) = group.filter(|_| sharing_count > 1) else {
-            (0..granted_count).for_each(|_| writer.add_stripe(self.clone().dial_stripe(endpoint.clone(), stream)));
+            (0..granted_count).for_each(|_| writer.add_stripe(dialer.clone().dial_stripe(endpoint.clone(), stream)));
             return Ok(Ok(StripedStream { reader, writer, is_relayed: false }));
         };
         let relays = group.dial_relays(endpoint, stream, granted_count, sharing_count, queued_round_trip).await;
         let is_relayed = !relays.is_empty();
         relays.into_iter().for_each(|relay| writer.add_stripe(async { Ok(relay) }));
         Ok(Ok(StripedStream { reader, writer, is_relayed }))
-    }
-
-    pub(crate) async fn dial_stripe(self, endpoint: Endpoint, stream: u64) -> io::Result<FrameWriter> {
-        let (mut reader, mut writer) = loop {
-            match self.connect_aggregator(&endpoint).await {
-                Err(error) if let Some(delay) = get_retry_delay(&error) => {
-                    tokio::time::sleep(apply_jitter(delay)).await
-                }
-                result => break result?,
-            }
-        };
-        writer.send_message(&DataRequest::Join { stream }).await?;
-        read_reply(&mut reader).await?.map_err(io::Error::other)?;
-        Ok(writer)
     }
 }
 

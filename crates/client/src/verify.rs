@@ -9,8 +9,6 @@ mod step;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use half::slice::HalfFloatSliceExt;
-use half::{bf16, f16};
 use shardfold_core::digest::{Digest, InputDigests, RootHasher};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
@@ -24,9 +22,11 @@ use self::groups::{SiteGroup, compute_group_limit, open_updates};
 use self::step::StepReplay;
 use crate::client::Client;
 use crate::files::format_list;
-use crate::narrowing::{Narrowing, apply_narrowing};
+use crate::narrowed_source::apply_narrowing;
+use crate::narrowing::Narrowing;
 use crate::parallel::{Worker, map_parallel};
 use crate::source::Update;
+use crate::values::{decode_values, encode_values};
 
 /// Slices are replayed in batches, whose `InputDigests` take at most this much memory.
 const MAX_BATCH_DIGEST_BYTES: usize = 8 << 20;
@@ -71,7 +71,12 @@ impl Client {
                 let geometry = Geometry::new(&model.vector, download.kind).round_result(download.rounding.as_ref());
                 Some((
                     step,
-                    BaseRound { client: self.clone(), runtime: tokio::runtime::Handle::current(), download, geometry },
+                    BaseRound {
+                        dialer: self.create_dialer(),
+                        runtime: tokio::runtime::Handle::current(),
+                        download,
+                        geometry,
+                    },
                 ))
             }
             _ => None,
@@ -257,37 +262,4 @@ fn replay_slice(
     output_digests.extend(step.into_iter().flat_map(StepReplay::finish_state));
     output_digests.extend(unrounded_hasher.map(|hasher| Digest::from(hasher.finalize())));
     Ok(SliceReplay { output_digests, input_digests })
-}
-
-/// Fills `values` from the start of `bytes`.
-pub(crate) fn decode_values(lane_type: LaneType, bytes: &[u8], values: &mut [f32]) {
-    fn decode_each<const WIDTH: usize>(bytes: &[u8], values: &mut [f32], decode: impl Fn([u8; WIDTH]) -> f32) {
-        values.iter_mut().zip(bytes.as_chunks().0).for_each(|(value, &bytes)| *value = decode(bytes));
-    }
-    match lane_type {
-        LaneType::BF16 => {
-            decode_each(bytes, values, |bytes| f32::from_bits(u32::from(u16::from_le_bytes(bytes)) << 16))
-        }
-        LaneType::F16 => {
-            let halves = bytes[..2 * values.len()].as_chunks().0.iter().map(|&bytes| f16::from_le_bytes(bytes));
-            halves.collect::<Vec<_>>().convert_to_f32_slice(values);
-        }
-        LaneType::F32 | LaneType::Byte => decode_each(bytes, values, f32::from_le_bytes),
-    }
-}
-
-/// Rounds `values` to `lane_type`, to nearest even, and writes them to the start of `bytes`.
-pub(crate) fn encode_values(lane_type: LaneType, values: &[f32], bytes: &mut [u8]) {
-    fn encode_each<T: Copy, const WIDTH: usize>(values: &[T], bytes: &mut [u8], encode: impl Fn(T) -> [u8; WIDTH]) {
-        bytes.as_chunks_mut().0.iter_mut().zip(values).for_each(|(bytes, &value)| *bytes = encode(value));
-    }
-    match lane_type {
-        LaneType::BF16 => encode_each(values, bytes, |value| bf16::from_f32(value).to_le_bytes()),
-        LaneType::F16 => {
-            let mut halves = vec![f16::ZERO; values.len()];
-            halves.convert_from_f32_slice(values);
-            encode_each(&halves, bytes, f16::to_le_bytes);
-        }
-        LaneType::F32 | LaneType::Byte => encode_each(values, bytes, f32::to_le_bytes),
-    }
 }

@@ -22,16 +22,17 @@ use shardfold_core::step::ImportedSum;
 use shardfold_core::update_kind::ResultDtype;
 use tokio::time::{sleep, timeout};
 
+use super::SILENCE_TIMEOUT;
 use super::state_file::{
-    RESULT_DTYPE_KEY, RESULT_KEY, ResultIdentity, STEP_COUNT_KEY, VARIABLES, build_state_name, combine_digests,
-    list_state_tensors,
+    RESULT_DTYPE_KEY, RESULT_KEY, ResultIdentity, STEP_COUNT_KEY, VARIABLES, combine_digests, list_state_tensors,
 };
-use super::{SILENCE_TIMEOUT, StoredObject, URL_PREFIX};
-use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
+use crate::client::Client;
+use crate::dialer::MAX_DATA_MESSAGE_BYTES;
 use crate::files::TensorSet;
 use crate::model::open_tensors;
 use crate::parallel::{map_parallel, run_blocking};
 use crate::source::{RangeSource, Update};
+use crate::stored_object::{StoredObject, URL_PREFIX, build_state_name};
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// How often each aggregator is asked what it lacks. Slices can move at any time before the commit.
@@ -207,7 +208,7 @@ impl StateImport {
 
     /// An error that wraps an `Error` is final. Any other is the connection's.
     async fn send_missing_slices(&self, client: &Client, round: RoundId, endpoint: &Endpoint) -> io::Result<()> {
-        let connection = client.connect_aggregator(endpoint).await;
+        let connection = client.create_dialer().connect_aggregator(endpoint).await;
         let (mut reader, mut writer) = connection.map_err(|error| io::Error::other(error.to_string()))?;
         writer.send_message(&DataRequest::ImportState { round }).await?;
         loop {

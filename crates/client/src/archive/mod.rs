@@ -1,11 +1,8 @@
 //! Has the aggregators write a committed round to an object store, as one safetensors file for the result and one
 //! for any optimizer state.
 
-mod credentials;
 mod import;
-mod object;
 mod parts;
-mod source;
 mod state_file;
 
 use std::collections::{HashMap, VecDeque};
@@ -32,13 +29,12 @@ use shardfold_transport::object_store::{StatusCode, has_status};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::import::{open_state, prepare_import};
-use self::object::{ObjectIdentity, build_argument_error, retry_request};
-pub use self::object::{StoredObject, URL_PREFIX};
 use self::parts::{ExcerptPlan, PartPlan, count_excerpt_bytes, plan_file, plan_parts};
-pub(crate) use self::source::open_tensors;
 use self::state_file::{build_state_layout, combine_digests};
-use crate::client::{Client, MAX_DATA_MESSAGE_BYTES, expect_response};
+use crate::client::{Client, expect_response};
+use crate::dialer::MAX_DATA_MESSAGE_BYTES;
 use crate::fetch::{RoundResult, get_key};
+use crate::stored_object::{ObjectIdentity, StoredObject, build_argument_error, retry_request};
 
 const PARTS_PER_AGGREGATOR: usize = 8;
 const MAX_UPLOAD_COUNT: usize = 4;
@@ -333,7 +329,7 @@ impl Upload<'_> {
         plan: &PartPlan,
         attempt_count: usize,
     ) -> io::Result<Result<String>> {
-        let (mut reader, mut writer) = self.client.connect_aggregator(endpoint).await?;
+        let (mut reader, mut writer) = self.client.create_dialer().connect_aggregator(endpoint).await?;
         writer.send_message(&DataRequest::Archive).await?;
         let build_batch = |batch: &[ExcerptPlan]| -> Vec<_> {
             batch.iter().map(|(slice, ranges)| self.build_excerpt(*slice, ranges, attempt_count)).collect()

@@ -34,11 +34,6 @@ pub(super) struct ResultIdentity {
     pub slice_ends: Vec<u64>,
 }
 
-/// Returns the path or key of the state that belongs to the safetensors file `name`.
-pub(super) fn build_state_name(name: &str) -> Option<String> {
-    Some(format!("{}.optimizer.safetensors", name.strip_suffix(".safetensors")?))
-}
-
 pub(super) fn combine_digests(digests: impl IntoIterator<Item = Digest>) -> String {
     let digests: Vec<_> = digests.into_iter().collect();
     let parts: Vec<&[u8]> = digests.iter().map(|digest| &digest.0[..]).collect();

@@ -22,7 +22,7 @@ use super::decoding::choose_format;
 use super::receiver::{ReceivedPiece, Receiver};
 use super::slices::{HolderIndex, Piece};
 use super::transfer::{Transfer, get_key};
-use crate::client::choose_chunk_bytes;
+use crate::dialer::choose_chunk_bytes;
 use crate::parallel::unwrap_join;
 
 const MAX_CONNECTION_COUNT: u64 = 16;

@@ -11,7 +11,7 @@ use shardfold_core::protocol::view::Endpoint;
 use shardfold_transport::FrameWriter;
 use shardfold_transport::object::{DownloadReader, ObjectCipher};
 
-use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
+use crate::dialer::{Dialer, MAX_DATA_MESSAGE_BYTES};
 
 pub(crate) struct Channel {
     pub writer: FrameWriter,
@@ -28,12 +28,12 @@ impl Channel {
     /// `request` leaves with the first commands, which saves a round trip. After the handshake, the holder may send
     /// nothing for `stall_timeout`.
     pub async fn open(
-        client: &Client,
+        dialer: Dialer,
         endpoint: &Endpoint,
         request: DownloadRequest,
         stall_timeout: Duration,
     ) -> io::Result<Self> {
-        let (reader, mut writer) = client.connect_holder(endpoint).await?;
+        let (reader, mut writer) = dialer.connect_holder(endpoint).await?;
         writer.queue_message(&DataRequest::Download(request))?;
         let (round_trip, reader) = (writer.get_round_trip()?, DownloadReader::new(reader, stall_timeout));
         Ok(Self { writer, round_trip, reader, is_admitted: false, cipher: None, encrypted_block_count: 0 })

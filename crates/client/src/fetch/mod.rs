@@ -296,7 +296,7 @@ impl Client {
             outcome
         })
         .await?;
-        self.record_fetch(result, output).await;
+        self.record_fetch(result.round, result.byte_count, output).await;
         options.progress.set_phase(Phase::Finished);
         Ok(())
     }

@@ -109,7 +109,7 @@ impl Stream {
         };
         let request = DownloadRequest { priority: self.priority };
         let cancellation = transfer.scheduler.lock().get_cancellation(self.id);
-        let opening = Channel::open(&transfer.client, &endpoint, request, stall_timeout);
+        let opening = Channel::open(transfer.client.create_dialer(), &endpoint, request, stall_timeout);
         let Some(mut channel) = cancellation.run_until_cancelled(opening).await.transpose()? else { return Ok(()) };
         {
             let round_trip = &mut transfer.scheduler.lock().round_trip;

@@ -29,7 +29,8 @@ use super::rate::{PeakRate, RecentBytes};
 use super::scheduler::Scheduler;
 use super::slices::{HolderIndex, Piece, SliceVerification};
 use super::stream::run_stream;
-use crate::client::{Client, MAX_DATA_MESSAGE_BYTES};
+use crate::client::Client;
+use crate::dialer::MAX_DATA_MESSAGE_BYTES;
 use crate::files::StagedOutput;
 use crate::parallel::unwrap_join;
 use crate::progress::Progress;
@@ -237,7 +238,7 @@ impl Transfer {
         let (client, key) = (self.client.clone(), get_key(&self.download, slice));
         self.scrubs.lock().spawn(async move {
             let scrubbing = async {
-                let (mut reader, mut writer) = client.connect_aggregator(&endpoint).await?;
+                let (mut reader, mut writer) = client.create_dialer().connect_aggregator(&endpoint).await?;
                 writer.send_message(&DataRequest::Scrub { key }).await?;
                 reader.read_message::<Result<u64>>(MAX_DATA_MESSAGE_BYTES).await
             };

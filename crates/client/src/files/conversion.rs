@@ -11,7 +11,7 @@ use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 use super::extents::{Location, Storage};
 use super::tensor_set::{StoredTensor, TensorSet};
 use crate::source::RangeSource;
-use crate::verify::{decode_values, encode_values};
+use crate::values::{decode_values, encode_values};
 
 struct ConvertedTensor {
     storage: Storage,

@@ -21,7 +21,7 @@ use super::upload::UploadState;
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A rank is lost after the client's timeout without a message, but no sooner than this.
-pub(super) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The largest message lists every part of every rank.
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
 
@@ -66,7 +66,7 @@ impl Silence {
 }
 
 pub(crate) struct RankGroup {
-    pub(super) rank: usize,
+    pub rank: usize,
     pub(super) rank_count: usize,
     pub(super) upload: UploadState,
     pub(super) peers: Vec<Arc<Peer>>,
@@ -181,7 +181,7 @@ impl RankGroup {
     }
 
     /// Aggregators own slices in turn too. The rotation after each turn spreads a rank's slices over all of them.
-    pub(super) fn get_slice_rank(&self, slice: SliceIndex) -> usize {
+    pub fn get_slice_rank(&self, slice: SliceIndex) -> usize {
         (slice.0 as usize + slice.0 as usize / self.rank_count) % self.rank_count
     }
 
@@ -196,7 +196,7 @@ impl RankGroup {
     }
 
     /// Returns the `value` of each rank.
-    pub(super) async fn gather_values<T: Serialize + DeserializeOwned>(&self, value: &T) -> Result<Vec<T>> {
+    pub async fn gather_values<T: Serialize + DeserializeOwned>(&self, value: &T) -> Result<Vec<T>> {
         self.gather_results(|| value).await
     }
 

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::RankGroup;
 use super::remote::Channel;
-use crate::client::{Client, choose_chunk_bytes};
+use crate::dialer::{Dialer, choose_chunk_bytes};
 
 const CHUNK_BYTES: u64 = 32 << 10;
 /// Up to this ratio of the busiest rank's load to the mean, a relay does not repay its copy.
@@ -59,34 +59,30 @@ impl RankGroup {
         });
         join_all(dials).await.into_iter().flatten().flatten().collect()
     }
-}
 
-impl Client {
     /// Forwards stripes within `limiter`, until the future is dropped.
-    pub(crate) async fn serve_relays(&self, limiter: &RateLimiter) -> Infallible {
+    pub async fn serve_relays(&self, dialer: Dialer, limiter: &RateLimiter) -> Infallible {
         let mut tasks = JoinSet::new();
-        while let Some(group) = &self.ranks
-            && let Some(request) = group.relay_requests.lock().await.recv().await
-        {
+        while let Some(request) = self.relay_requests.lock().await.recv().await {
             while tasks.try_join_next().is_some() {}
-            tasks.spawn(self.clone().forward_stripe(request, limiter.clone()));
+            tasks.spawn(forward_stripe(dialer.clone(), request, limiter.clone()));
         }
         std::future::pending().await
     }
+}
 
-    /// An error closes the stripe, upon which the aggregator closes the upload and its rank connects again.
-    async fn forward_stripe(self, request: RelayRequest, limiter: RateLimiter) -> io::Result<()> {
-        let RelayRequest { endpoint, stream, channel: (mut reader, mut writer) } = request;
-        let mut stripe = self.dial_stripe(endpoint, stream).await?;
-        stripe.limit_unsent_bytes()?;
-        reader.limit_unread_bytes()?;
-        writer.send_message(&()).await?;
-        let mut chunk = vec![0; choose_chunk_bytes(&limiter, CHUNK_BYTES) as usize];
-        loop {
-            let byte_count = reader.read_partial_payload(&mut chunk).await?;
-            limiter.acquire(byte_count as u64).await;
-            stripe.write_payload(&chunk[..byte_count]).await?;
-        }
+/// An error closes the stripe, upon which the aggregator closes the upload and its rank connects again.
+async fn forward_stripe(dialer: Dialer, request: RelayRequest, limiter: RateLimiter) -> io::Result<()> {
+    let RelayRequest { endpoint, stream, channel: (mut reader, mut writer) } = request;
+    let mut stripe = dialer.dial_stripe(endpoint, stream).await?;
+    stripe.limit_unsent_bytes()?;
+    reader.limit_unread_bytes()?;
+    writer.send_message(&()).await?;
+    let mut chunk = vec![0; choose_chunk_bytes(&limiter, CHUNK_BYTES) as usize];
+    loop {
+        let byte_count = reader.read_partial_payload(&mut chunk).await?;
+        limiter.acquire(byte_count as u64).await;
+        stripe.write_payload(&chunk[..byte_count]).await?;
     }
 }
 

@@ -16,7 +16,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::relay::RelayRequest;
 use super::{RANK_NODE_NAME, Rank, WritableTensor, build_rank_error};
-use crate::client::MAX_DATA_MESSAGE_BYTES;
+use crate::dialer::MAX_DATA_MESSAGE_BYTES;
 use crate::source::{RangeSink, RangeSource};
 
 /// A connection holds this much while it serves a request, and nothing while it is idle.

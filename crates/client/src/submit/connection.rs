@@ -19,11 +19,11 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
+use super::encoder::UploadEncoder;
 use super::payload::{ConnectionResult, Disconnect, PayloadSender};
 use super::prepare::count_update_bytes;
 use super::session::Session;
-use crate::client::MAX_DATA_MESSAGE_BYTES;
-use crate::reference::UploadEncoder;
+use crate::dialer::MAX_DATA_MESSAGE_BYTES;
 use crate::stripes::StripedStream;
 
 const UNREACHABLE_TICK_COUNT: i32 = 4;

@@ -7,6 +7,7 @@ mod compared_results;
 mod connection;
 mod copied_tensors;
 mod digest_cache;
+mod encoder;
 mod metadata;
 mod payload;
 mod prepare;

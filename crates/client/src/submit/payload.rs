@@ -15,9 +15,9 @@ use shardfold_core::protocol::data::{UploadCompression, UploadReply};
 use shardfold_core::rebase::LaneMask;
 use shardfold_transport::{FrameWriter, LinkMeter, RateLimiter, read_tcp_info};
 
+use super::encoder::UploadEncoder;
 use super::session::Session;
-use crate::client::choose_chunk_bytes;
-use crate::reference::UploadEncoder;
+use crate::dialer::choose_chunk_bytes;
 
 /// A connection holds this much plaintext while it sends, and none while it is idle.
 const CHUNK_BYTES: u64 = 128 << 10;

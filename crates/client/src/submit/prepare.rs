@@ -11,11 +11,14 @@ use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::layout::{Layout, TensorSpec};
 use shardfold_core::statistics::PartialStatistics;
+use shardfold_core::update_kind::UpdateDtype;
 
 use super::base_comparison::BaseComparison;
 use super::block_tags::{BlockTags, TagKey, TagSecret};
 use super::digest_cache::DigestCache;
 use crate::client::Client;
+use crate::narrowed_source::apply_narrowing;
+use crate::narrowing::Narrowing;
 use crate::parallel::{map_parallel, run_blocking};
 use crate::progress::{Phase, Progress};
 use crate::source::RangeSource;
@@ -106,6 +109,18 @@ impl PreparedUpdate {
 }
 
 impl Client {
+    /// `source` is an update of the selected model, whose layout is downloaded unless `dtype` is `F32`.
+    pub(super) async fn narrow_source(
+        &self,
+        source: Arc<dyn RangeSource>,
+        dtype: UpdateDtype,
+    ) -> Result<Arc<dyn RangeSource>> {
+        if dtype.is_f32() {
+            return Ok(source);
+        }
+        Ok(apply_narrowing(source, Narrowing::new(&*Box::pin(self.get_layout()).await?, dtype)))
+    }
+
     /// Returns the update with the digests of an earlier process, if its files seem unchanged. It reads no tensor.
     pub(super) async fn load_cached_update(
         &self,
@@ -232,7 +247,7 @@ fn describe_invalid_lane(
     let mut bytes = vec![0; get_length(&range)];
     source.read_range(range.start, &mut bytes)?;
     let mut values = [0.0];
-    crate::verify::decode_values(tensor.lane_type, &bytes, &mut values);
+    crate::values::decode_values(tensor.lane_type, &bytes, &mut values);
     let cause = match values[0] {
         value if value.is_nan() => "NaN".into(),
         value if value.is_infinite() => format!("{}infinity", if value < 0.0 { "-" } else { "" }),

@@ -101,7 +101,7 @@ pub(super) async fn run_session(
             Box::pin(follow_outcome(&session, None, &targets, &failure_sender)).await?
         }
         never = count_silence(&targets) => match never {},
-        never = client.serve_relays(&session.limiter) => match never {},
+        never = session.serve_relays() => match never {},
     };
     options.progress.set_phase(Phase::Finished);
     Ok(Receipt {
@@ -182,10 +182,19 @@ impl Session {
 
     /// The first call opens it.
     pub async fn get_reference(&self) -> Option<&Reference> {
-        let _wait = self.begin_local_wait();
-        let open_reference =
-            || Box::pin(self.client.open_upload_reference(self.round, self.update.layout_id, &self.options));
+        if self.options.is_uncompressed {
+            return None;
+        }
+        let (_wait, given) = (self.begin_local_wait(), self.options.reference.as_ref());
+        let open_reference = || Box::pin(self.client.open_upload_reference(self.round, self.update.layout_id, given));
         self.reference.get_or_init(open_reference).await.as_ref()
+    }
+
+    async fn serve_relays(&self) -> Infallible {
+        match &self.client.ranks {
+            Some(group) => group.serve_relays(self.client.create_dialer(), &self.limiter).await,
+            None => std::future::pending().await,
+        }
     }
 
     fn get_bytes_sent(&self) -> u64 {

@@ -13,14 +13,14 @@ use shardfold_core::protocol::view::{Download, Endpoint, SliceLocation};
 use shardfold_core::sum_name::{SumKey, SumName};
 use tokio::runtime::Handle;
 
-use crate::client::Client;
+use crate::dialer::Dialer;
 use crate::fetch::channel::Channel;
 
 const BATCH_BLOCK_COUNT: u32 = (4 << 20) / BLOCK_BYTES as u32;
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct BaseRound {
-    pub client: Client,
+    pub dialer: Dialer,
     pub runtime: Handle,
     pub download: Download,
     pub geometry: Geometry,
@@ -90,7 +90,8 @@ impl<'a> SumStream<'a> {
         let mut channel = match self.channel.take() {
             Some(channel) => channel,
             None => {
-                Channel::open(&self.base.client, self.holders[0], DownloadRequest::default(), STALL_TIMEOUT).await?
+                Channel::open(self.base.dialer.clone(), self.holders[0], DownloadRequest::default(), STALL_TIMEOUT)
+                    .await?
             }
         };
         let block_count = self.base.geometry.count_sum_bytes(self.key).div_ceil(BLOCK_BYTES as u64) as u32;

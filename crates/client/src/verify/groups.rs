@@ -16,10 +16,10 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use super::{decode_values, encode_values};
-use crate::archive::URL_PREFIX;
 use crate::files::TensorSet;
 use crate::model::{build_update_layout, open_tensors};
 use crate::source::{RangeSource, SourceUsage, Update};
+use crate::stored_object::URL_PREFIX;
 
 /// The memory for the open updates, the model's layout and the header of the update that is being opened.
 const MAX_MEMORY_BYTES: usize = 128 << 20;

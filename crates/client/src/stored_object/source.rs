@@ -9,8 +9,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_transport::object_store::{Bytes, StoreResponse};
 use tokio::runtime::Handle;
 
-use super::StoredObject;
-use super::object::retry_request;
+use super::{StoredObject, retry_request};
 use crate::files::TensorSet;
 use crate::files::formats::{self, SIGNATURE_BYTES, TensorEntry};
 use crate::source::{MemoryTensor, RangeSource};

@@ -1,5 +1,8 @@
 //! One object of an S3-compatible store.
 
+mod credentials;
+mod source;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,8 +16,8 @@ use shardfold_transport::object_store::{
 };
 use tokio::sync::OnceCell;
 
-use super::credentials::CredentialSource;
-use super::state_file::build_state_name;
+use self::credentials::CredentialSource;
+pub(crate) use self::source::open_tensors;
 
 pub const URL_PREFIX: &str = "s3://";
 /// The user metadata that identifies the tensor data of an archived object.
@@ -47,14 +50,14 @@ pub struct StoredObject {
 }
 
 /// Identifies the bytes of a safetensors object.
-pub(super) struct ObjectIdentity {
+pub(crate) struct ObjectIdentity {
     /// `None` for optimizer state, whose tensors follow from the result's and whose metadata depends on the release.
     pub header: Option<Vec<u8>>,
     pub data_digest: String,
 }
 
 /// Repeats `attempt`, which receives the number of earlier attempts, while its error is retryable.
-pub(super) async fn retry_request<T, F: Future<Output = Result<T>>>(mut attempt: impl FnMut(usize) -> F) -> Result<T> {
+pub(crate) async fn retry_request<T, F: Future<Output = Result<T>>>(mut attempt: impl FnMut(usize) -> F) -> Result<T> {
     let (mut attempt_count, mut failed_at) = (0, None);
     loop {
         match attempt(attempt_count).await {
@@ -76,7 +79,12 @@ fn sign_action<'a>(mut action: impl S3Action<'a>, headers: &[(&str, &str)]) -> S
     action.sign(SIGNATURE_LIFETIME).into()
 }
 
-pub(super) fn build_argument_error(message: impl Into<String>) -> Error {
+/// Returns the path or key of the state that belongs to the safetensors file `name`.
+pub(crate) fn build_state_name(name: &str) -> Option<String> {
+    Some(format!("{}.optimizer.safetensors", name.strip_suffix(".safetensors")?))
+}
+
+pub(crate) fn build_argument_error(message: impl Into<String>) -> Error {
     Error::new(ErrorCode::InvalidArgument, message)
 }
 
@@ -172,14 +180,14 @@ impl StoredObject {
         self.send_request(Method::GET, &[], "", sign_url).await.map(drop)
     }
 
-    pub(super) async fn read_headers(&self) -> Result<StoreResponse> {
+    pub(crate) async fn read_headers(&self) -> Result<StoreResponse> {
         let sign_url =
             |credentials: &Credentials| sign_action(self.bucket.head_object(Some(credentials), &self.key), &[]);
         retry_request(|_| self.send_request(Method::HEAD, &[], "", sign_url)).await
     }
 
     /// Returns whether `archive` wrote the object as `expected`, or `None` if the object does not exist.
-    pub(super) async fn compare_content(&self, expected: Option<&ObjectIdentity>) -> Result<Option<bool>> {
+    pub(crate) async fn compare_content(&self, expected: Option<&ObjectIdentity>) -> Result<Option<bool>> {
         let response = match self.read_headers().await {
             Err(error) if error.code == ErrorCode::NotFound => return Ok(None),
             response => response?,
@@ -207,7 +215,7 @@ impl StoredObject {
         Ok(bytes.starts_with(prefix))
     }
 
-    pub(super) async fn delete_object(&self) -> Result<()> {
+    pub(crate) async fn delete_object(&self) -> Result<()> {
         retry_request(|_| self.send_deletion()).await
     }
 
@@ -218,7 +226,7 @@ impl StoredObject {
     }
 
     /// Makes one attempt. Fails if the object no longer has `entity_tag`.
-    pub(super) async fn read_range(&self, range: std::ops::Range<u64>, entity_tag: &str) -> Result<StoreResponse> {
+    pub(crate) async fn read_range(&self, range: std::ops::Range<u64>, entity_tag: &str) -> Result<StoreResponse> {
         let text = format!("bytes={}-{}", range.start, range.end - 1);
         let headers = [("range", text.as_str()), ("if-match", entity_tag)];
         let sign_url =
@@ -232,7 +240,7 @@ impl StoredObject {
     }
 
     /// Fails with `Conflict` if the store refuses or ignores `If-None-Match`, so that one command could replace another's object.
-    pub(super) async fn check_conditional_writes(&self) -> Result<()> {
+    pub(crate) async fn check_conditional_writes(&self) -> Result<()> {
         let prefix = self.key.rsplit_once('/').map_or("", |(prefix, _)| prefix);
         let probe = Self { key: prefix.into(), ..self.clone() }.join_name(PROBE_NAME);
         let check_store = async || {
@@ -282,7 +290,7 @@ impl StoredObject {
     }
 
     /// Returns the upload's ID.
-    pub(super) async fn create_upload(&self, identity: &ObjectIdentity) -> Result<String> {
+    pub(crate) async fn create_upload(&self, identity: &ObjectIdentity) -> Result<String> {
         let layout_digest = identity.header.as_ref().map(|header| blake3::hash(header).to_string());
         let mut headers = vec![(DIGEST_HEADER, &*identity.data_digest)];
         headers.extend(layout_digest.as_deref().map(|digest| (LAYOUT_DIGEST_HEADER, digest)));
@@ -298,14 +306,14 @@ impl StoredObject {
         .await
     }
 
-    pub(super) async fn sign_part(&self, upload_id: &str, part_index: usize, checksum: &str) -> Result<String> {
+    pub(crate) async fn sign_part(&self, upload_id: &str, part_index: usize, checksum: &str) -> Result<String> {
         let credentials = self.credentials.get_credentials().await?;
         let action = self.bucket.upload_part(Some(&credentials), &self.key, part_index as u16 + 1, upload_id);
         Ok(sign_action(action, &[(CHECKSUM_HEADER, checksum)]))
     }
 
     /// Without `should_overwrite`, it fails with `Conflict` if another object has appeared during the upload.
-    pub(super) async fn complete_upload(
+    pub(crate) async fn complete_upload(
         &self,
         upload_id: &str,
         entity_tags: &[String],
@@ -353,7 +361,7 @@ impl StoredObject {
     }
 
     /// Makes one attempt to free the stored parts.
-    pub(super) async fn abort_upload(&self, upload_id: &str) {
+    pub(crate) async fn abort_upload(&self, upload_id: &str) {
         if let Err(error) = self.send_abort(upload_id).await {
             tracing::warn!("cannot abort the upload to {error}");
         }
