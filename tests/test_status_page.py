@@ -1,8 +1,10 @@
 """The coordinator's monitoring endpoint: the status page in a real browser, metrics and the health check."""
 
+import json
 import re
 import shutil
 import signal
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -240,3 +242,137 @@ def test_past_rounds_fit_a_phone_and_name_their_sites(start_cluster, tmp_path, p
     line_counts = rows.nth(1).locator("li").first.evaluate(COUNT_LINES_OF_SITES)
     assert line_counts == [1] * len(absent_sites)
     assert page.locator("section").evaluate_all("all => all.every(one => one.scrollWidth <= one.clientWidth)")
+
+
+def fetch_page_data(cluster: Cluster, node: str) -> dict:
+    return json.loads(fetch_url(f"{get_monitor_url(cluster, node)}/status.json")[1])
+
+
+@pytest.mark.parametrize("slow_sites", [[3], [1, 3, 4, 6]], ids=["one", "most"])
+def test_estimated_end_follows_the_slow_sites(start_cluster, tmp_path, slow_sites):
+    workload = Workload(tmp_path / "updates", range(1, 7), element_count=250_000)
+    cluster = start_cluster(workload.model_path, workload.sites)
+    round_number, leader = cluster.open_round(), cluster.get_leader()
+    submits = workload.start_submits(cluster, round_number, set(workload.sites) - set(slow_sites))
+    submits |= workload.start_submits(cluster, round_number, slow_sites, max_rate="35kB/s")
+    submits[3].wait_for_bytes_sent(workload.update_bytes // 4)
+    estimates = []
+    while submits[3].get_bytes_sent() < 0.7 * workload.update_bytes:
+        status = fetch_page_data(cluster, leader)["status"]
+        estimates.append((status["now_ms"], status["live_round"]["remaining_ms"]))
+        time.sleep(0.5)
+    workload.check_commit(cluster, round_number, submits)
+    ended_at_ms = cluster.show_round(round_number)["ended_at_ms"]
+    ratios = [(remaining_ms or 0) / (ended_at_ms - now_ms) for now_ms, remaining_ms in estimates]
+    assert ratios and all(0.4 < ratio < 2.5 for ratio in ratios), ratios
+
+
+def test_restart_of_coordinators_blames_no_aggregator(start_cluster, workload, page):
+    cluster = start_cluster(workload.model_path, workload.sites)
+    round_number = cluster.open_round()
+    workload.start_submits(cluster, round_number, [1, 2])
+    cluster.wait_for_offers(round_number, [1, 2])
+    restarted = [cluster.get_leader(), list_followers(cluster)[0]]
+    cluster.kill_nodes(*restarted)
+    cluster.start_nodes(*restarted)
+    cluster.wait_until_healthy()
+    assert cluster.get_status()["live_round"]["refold_causes"] == []
+
+    page.goto(get_monitor_url(cluster, restarted[0]))
+    cluster.kill_nodes("aggregator-1")
+    cluster.start_nodes("aggregator-1")
+    expect(page.locator("#refolding")).to_have_text(re.compile("(: |; )aggregator-1 restarted[.]$"))
+
+
+def test_rounds_are_listed_without_most_aggregators_and_without_a_leader(cluster, workload, page):
+    workload.run_round(cluster)
+    round_number, leader, followers = cluster.open_round(), cluster.get_leader(), list_followers(cluster)
+    cluster.kill_nodes(*cluster.list_nodes("aggregator")[1:])
+    cluster.run_command("round", "abort", round_number, leader_timeout="6s").expect_error(5, "unconfirmed")
+    for node in [leader, *followers]:
+        page.goto(get_monitor_url(cluster, node))
+        expect(page.locator("#history td:nth-child(2)")).to_have_text(["aborted", "committed"])
+        expect(page.locator("#history-note")).to_be_hidden()
+
+    cluster.kill_nodes(leader, followers[0])
+    page.reload()
+    expect(page.locator("#history-note")).to_contain_text("later rounds may be missing")
+    expect(page.locator("#history td:nth-child(2)")).to_have_text(["aborted", "committed"])
+
+
+def test_any_site_can_be_looked_up(start_cluster, tmp_path, page):
+    workload = Workload(tmp_path / "updates", [1, LARGEST_SITE], element_count=1000)
+    absent_sites = range(5, 301, 5)
+    cluster = start_cluster(workload.model_path, [*workload.sites, *absent_sites])
+    submits = workload.start_submits(cluster, cluster.open_round())
+    cluster.wait_for_offers(1, workload.sites)
+    cluster.run_command("round", "decline", 1, site=295).expect_success()
+    cluster.run_command("round", "cutoff", 1).expect_success()
+    workload.check_commit(cluster, 1, submits)
+    workload.start_submit(cluster, 1, cluster.open_round([1, 300]))
+
+    page.goto(get_monitor_url(cluster, list_followers(cluster)[0]))
+    exclusion = page.locator("#history li").first
+    exclusion.get_by_text("more").click()
+    assert re.findall("[0-9]+", exclusion.inner_text()) == ["59", *(str(s) for s in absent_sites if s != 295)]
+    for query, expected in [
+        (300, ["no offer yet", "absent"]),
+        (295, ["not invited", "declined"]),
+        (" 1 ", ["offered", "accepted"]),
+        (LARGEST_SITE, ["not invited", "accepted"]),
+        (LARGEST_SITE - 1, ["not invited", "not invited"]),
+    ]:
+        page.get_by_label("Look up a site").fill(str(query))
+        expect(page.locator("#site-rounds td:last-child")).to_have_text(expected)
+    page.get_by_label("Look up a site").fill(MARKUP)
+    expect(page.locator("#site-error")).to_contain_text("whole number")
+    expect(page.locator("#site-rounds")).to_be_hidden()
+
+
+def test_suggested_commands_work(start_cluster, workload, page):
+    cluster = start_cluster(workload.model_path, [1])
+    cluster.run_command("site", "revoke", 1).expect_success()
+    page.goto(get_monitor_url(cluster, cluster.get_leader()))
+    summary, paths = page.locator("#round-summary"), {"FILE": workload.paths[1]}
+    for expected, index in [
+        (["site invite", "model publish"], 1),
+        (["site invite"], 0),
+        (["round open", "schedule set"], 0),
+    ]:
+        pattern = "".join(f"[^`]*`shardfold {name}[^`]*`" for name in expected)
+        expect(summary).to_have_text(re.compile(f"^{pattern}[.]$"))
+        command = re.findall("`shardfold ([^`]*)`", summary.inner_text())[index]
+        cluster.run_command(*(paths.get(word, word) for word in command.split())).expect_success()
+    expect(page.locator("#round-title")).to_have_text("Round 2")
+
+
+def test_page_fits_every_width(start_cluster, tmp_path, page):
+    def lengthen_names(route) -> None:
+        reply = route.fetch().json()
+        for node in reply["status"]["nodes"]:
+            node.update(
+                name=f"{node['name']}.eu-central.example.org", failure_domain="frankfurt_building_2_rack_17"
+            )
+        for listed in reply["rounds"]:
+            listed.update(round=listed["round"] + 10**12, is_pinned=True)
+        route.fulfill(json=reply)
+
+    workload = Workload(tmp_path / "updates", [1, LARGEST_SITE], element_count=1000)
+    cluster = start_cluster(workload.model_path, [*workload.sites, *range(1001, 1200, 2)])
+    cluster.run_command("model", "publish", workload.paths[1]).expect_success()
+    cluster.run_round(workload.paths, workload.weights)
+    cluster.run_command("round", "abort", cluster.open_round()).expect_success()
+    cluster.open_round()
+    page.route("**/status.json", lengthen_names)
+    page.goto(get_monitor_url(cluster, cluster.get_leader()))
+    expect(page.locator("#history tr")).to_have_count(4)
+    page.locator("details").evaluate_all("all => all.forEach(one => one.open = true)")
+    overflowing_widths = []
+    for width in range(321, 1400, 20):
+        page.set_viewport_size({"width": width, "height": 800})
+        if page.locator("html, section").evaluate_all(
+            "all => all.some(one => one.scrollWidth > one.clientWidth)"
+        ):
+            overflowing_widths.append(width)
+    page.unroute_all(behavior="wait")
+    assert overflowing_widths == []

@@ -1,7 +1,7 @@
 //! The plain HTTP endpoint at `monitor_listen`: metrics, the health check and the status page.
 
+mod listed_round;
 mod page;
-mod past_round;
 mod registry;
 
 use std::sync::Arc;

@@ -2,6 +2,7 @@
 
 import { createElement, fillTable, getElement, setContent, setText } from "./elements.js";
 import { drawMetricCharts } from "./metric_charts.js";
+import { createSiteList, drawSiteLookup } from "./site_lists.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10000;
@@ -25,10 +26,6 @@ const PHASE_LABELS = { open: "taking offers", closed: "finishing uploads" };
 const PERIOD_PARTS = ["between rounds", "until the first offer", "until the cutoff", "until the end"];
 const NO_LEADER_REMEDY =
   "no round can open or commit without a leader; start a majority of the coordinators, and check that they reach each other";
-const FIRST_STEPS =
-  "Next: invite sites with `shardfold site invite`, commit the initial weights with `shardfold model publish FILE`, " +
-  "and start rounds with `shardfold round open` or `shardfold schedule set --every 20m`.";
-const NEXT_STEP = "Start one with `shardfold round open`, or all later ones with `shardfold schedule set`.";
 const DATE_FORMAT = new Intl.DateTimeFormat(undefined, {
   month: "short",
   day: "numeric",
@@ -41,6 +38,7 @@ const DATE_FORMAT = new Intl.DateTimeFormat(undefined, {
 
 let throughputSamples = [];
 let staleTimer;
+let listedRounds = [];
 // The highest progress that this page has shown for the live round.
 let peakProgress = {};
 
@@ -166,7 +164,19 @@ function drawTimes(status, nowMs) {
   setContent("round-times", Object.entries(times).filter(([, text]) => text).map(createEntry));
 }
 
-function drawRound({ leader, live_round: round, schedule, latest_committed_round, suspension }) {
+// Returns only commands that the cluster would accept. A warning names the cause of `opening_error`.
+function describeNextSteps({ leader, schedule, suspension, opening_error, latest_committed_round }, siteCount) {
+  if (!leader || schedule || suspension || opening_error) return "";
+  const steps = [
+    siteCount === 0 && "invite sites with `shardfold site invite 1-4`",
+    !latest_committed_round && "commit the initial weights with `shardfold model publish FILE`",
+    siteCount > 0 && "start one round with `shardfold round open`, or all with `shardfold schedule set --every 20m`",
+  ];
+  return `Next: ${steps.filter(Boolean).join(", then ")}.`;
+}
+
+function drawRound(status, siteCount) {
+  const { leader, live_round: round } = status;
   const isMeasured = Boolean(round) && round.done_fraction !== null;
   getElement("round-details").hidden = !isMeasured;
   setContent("round-progress", isMeasured ? [createBar(round.done_fraction)] : []);
@@ -174,8 +184,7 @@ function drawRound({ leader, live_round: round, schedule, latest_committed_round
   setContent("findings", createItems(round?.findings ?? []));
   if (!round) {
     setText("round-title", leader ? "No round is running" : "Whether a round is running is unknown");
-    const isIdle = leader && !schedule && !suspension;
-    return setText("round-summary", !isIdle ? "" : latest_committed_round ? NEXT_STEP : FIRST_STEPS);
+    return setText("round-summary", describeNextSteps(status, siteCount));
   }
   const { state, offered_count, accepted_count, refused_count } = round.summary;
   setText("round-title", `Round ${round.summary.round}`);
@@ -241,13 +250,11 @@ function createPeriod(round, longestMs) {
 }
 
 function createSiteNotes({ excluded, abort_reason, last_offer_site, outlier_sites }) {
-  const lines = [
-    ...excluded.map(({ reason, count, sites }) => `${count} ${reason.replaceAll("_", " ")}: site${count > 1 ? "s" : ""} ${sites}`),
-    last_offer_site && `last offer: site ${last_offer_site}`,
-    abort_reason,
-  ];
-  const outliers = outlier_sites ? [createElement("li", { className: "bad" }, `outlier sites: ${outlier_sites}`)] : [];
-  return createElement("ul", { className: "plain" }, ...createItems(lines.filter(Boolean)), ...outliers);
+  const createExclusion = ({ reason, count, sites }) =>
+    createSiteList(`${count} ${reason.replaceAll("_", " ")}: site${count > 1 ? "s" : ""}`, sites);
+  const notes = createItems([last_offer_site && `last offer: site ${last_offer_site}`, abort_reason].filter(Boolean));
+  const outliers = outlier_sites ? [createSiteList("outlier sites:", outlier_sites, "bad")] : [];
+  return createElement("ul", { className: "plain" }, ...excluded.map(createExclusion), ...notes, ...outliers);
 }
 
 function describeContent({ is_rollback, kind, accepted_count, invited_count }) {
@@ -255,7 +262,8 @@ function describeContent({ is_rollback, kind, accepted_count, invited_count }) {
   return kind === "average" ? `${accepted_count} of ${invited_count}` : "published model";
 }
 
-function drawHistory(rounds) {
+function drawHistory(rounds, isCurrent) {
+  setText("history-note", isCurrent ? "" : "This coordinator has no leader or is catching up, so later rounds may be missing.");
   const ended = rounds.filter((round) => round.period_ms);
   const longestMs = Math.max(1, ...ended.map(sumDurations));
   const rows = ended.map((round) => [
@@ -272,21 +280,24 @@ function drawHistory(rounds) {
 
 async function refreshPage() {
   const response = await fetch("status.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const { node, now_ms, status, rounds } = parseStatus(await response.text());
+  const { node, now_ms, status, site_count, rounds, are_rounds_current } = parseStatus(await response.text());
   clearTimeout(staleTimer);
   staleTimer = setTimeout(() => markStale("No answer"), STALE_AFTER_MS);
+  listedRounds = rounds;
+  drawHistory(rounds, are_rounds_current);
+  drawSiteLookup(rounds);
   if (!status) return markStale("The leader does not answer");
   drawOverview(node, status);
-  drawRound(status);
+  drawRound(status, site_count);
   drawTimes(status, status.now_ms ?? now_ms);
   drawThroughput(status);
   drawNodes(status);
-  if (rounds) drawHistory(rounds);
-  if (rounds) drawMetricCharts(rounds, status.evaluations);
+  drawMetricCharts(rounds, status.evaluations);
 }
 
 const createLegendEntry = (label, index) => createElement("span", {}, createElement("span", { className: `part-${index}` }), label);
 setContent("legend", PERIOD_PARTS.map(createLegendEntry));
+getElement("site-query").addEventListener("input", () => drawSiteLookup(listedRounds));
 for (;;) {
   await refreshPage().catch((error) => {
     console.error(error);

@@ -1,7 +1,7 @@
 //! The read-only status page: static files, and `/status.json`, which the page's script polls.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::extract::State;
@@ -9,11 +9,12 @@ use axum::http::{HeaderName, header};
 use axum::routing::get;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_core::protocol::view::{LISTED_ROUND_COUNT, RoundSummary};
 use tokio::sync::Mutex;
 
-use super::past_round::{ListedRound, RoundDetails};
-use crate::service::Service;
+use super::check_health;
+use super::listed_round::{ListedRound, list_rounds};
+use crate::clock::get_wall_time;
+use crate::service::{HistoryReader, Service};
 
 /// However many browsers poll, the leader is asked at most once in this time.
 const CACHE_LIFETIME: Duration = Duration::from_millis(500);
@@ -23,12 +24,13 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 struct Page {
     service: Arc<Service>,
     cache: Mutex<Option<(Instant, String)>>,
-    /// Newest first. The details of each are fetched again only when its summary changes.
-    rounds: Mutex<Vec<ListedRound>>,
+    rounds: Mutex<Vec<Arc<ListedRound>>>,
+    history_reader: HistoryReader,
 }
 
 pub fn build_routes(service: Arc<Service>) -> Router {
-    let page = Page { service, cache: Mutex::default(), rounds: Mutex::default() };
+    let page =
+        Page { service, cache: Mutex::default(), rounds: Mutex::default(), history_reader: HistoryReader::default() };
     let serve_file = |content_type, text: &'static str| get(move || async move { (build_headers(content_type), text) });
     Router::new()
         .route("/", serve_file("text/html; charset=utf-8", include_str!("page.html")))
@@ -36,6 +38,7 @@ pub fn build_routes(service: Arc<Service>) -> Router {
         .route("/page.js", serve_file("text/javascript; charset=utf-8", include_str!("page.js")))
         .route("/elements.js", serve_file("text/javascript; charset=utf-8", include_str!("elements.js")))
         .route("/metric_charts.js", serve_file("text/javascript; charset=utf-8", include_str!("metric_charts.js")))
+        .route("/site_lists.js", serve_file("text/javascript; charset=utf-8", include_str!("site_lists.js")))
         .route("/status.json", get(serve_status))
         .with_state(Arc::new(page))
 }
@@ -63,45 +66,25 @@ async fn serve_status(State(page): State<Arc<Page>>) -> impl axum::response::Int
 }
 
 impl Page {
-    /// `status` is null during a change of leader, and `rounds` also while there is none.
+    /// `status` is null during a change of leader.
     async fn build_json(&self) -> String {
         let status = match self.call_leader(&Request::GetStatus).await {
             Some(Response::Status(status)) => Some(status),
             _ => None,
         };
-        let mut listed = self.rounds.lock().await;
-        let is_current = status.is_some() && self.update_rounds(&mut listed).await.is_some();
-        let rounds = is_current.then_some(&*listed);
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let node = self.service.get_raft_node().name.clone();
-        serde_json::json!({ "node": node, "now_ms": now_ms, "status": status, "rounds": rounds }).to_string()
-    }
-
-    async fn update_rounds(&self, rounds: &mut Vec<ListedRound>) -> Option<()> {
-        let Response::Rounds(mut summaries) = self.call_leader(&Request::ListRounds).await? else { return None };
-        summaries.sort_by_key(|summary| std::cmp::Reverse(summary.round));
-        let listed = &summaries[..summaries.len().min(LISTED_ROUND_COUNT)];
-        rounds.retain(|round| listed.contains(&round.summary));
-        for (index, summary) in listed.iter().enumerate() {
-            if rounds.get(index).is_none_or(|round| round.summary != *summary) {
-                let details = match summary.ended_at_ms {
-                    Some(_) => Some(self.fetch_details(summary, summaries.get(index + 1)).await?),
-                    None => None,
-                };
-                rounds.insert(index, ListedRound { summary: summary.clone(), details });
-            }
-        }
-        Some(())
-    }
-
-    async fn fetch_details(&self, summary: &RoundSummary, previous: Option<&RoundSummary>) -> Option<RoundDetails> {
-        let round = summary.round;
-        let Response::Round(view) = self.call_leader(&Request::GetRound { round }).await? else { return None };
-        let Response::Explanation(explanation) = self.call_leader(&Request::ExplainRound { round }).await? else {
-            return None;
-        };
-        let previous = previous.filter(|previous| previous.round.0 + 1 == round.0);
-        Some(RoundDetails::new(view, previous.and_then(|previous| previous.ended_at_ms), explanation))
+        let (raft_node, mut rounds) = (self.service.get_raft_node(), self.rounds.lock().await);
+        let (machine, known_rounds) = (&raft_node.storage.machine, rounds.clone());
+        *rounds = self.history_reader.read_records(machine, move |state| list_rounds(state, &known_rounds)).await;
+        let site_count = machine.read_state().count_admitted_sites();
+        let json = serde_json::json!({
+            "node": raft_node.name,
+            "now_ms": get_wall_time(),
+            "status": status,
+            "site_count": site_count,
+            "rounds": *rounds,
+            "are_rounds_current": check_health(&self.service).is_ok(),
+        });
+        json.to_string()
     }
 
     async fn call_leader(&self, request: &Request) -> Option<Response> {

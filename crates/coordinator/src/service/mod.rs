@@ -20,6 +20,7 @@ use std::sync::atomic::Ordering;
 
 use connections::ConnectionTable;
 pub use connections::compute_site_connection_limit;
+pub use history_reader::HistoryReader;
 pub use keys::Keys;
 use leadership::Leadership;
 use mirrors::Mirrors;

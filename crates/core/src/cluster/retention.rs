@@ -53,7 +53,7 @@ impl ColdRounds {
 }
 
 impl ClusterState {
-    pub(crate) fn is_cold(&self, id: RoundId) -> bool {
+    pub fn is_cold(&self, id: RoundId) -> bool {
         self.cold.recorded.contains(id.0)
     }
 
@@ -95,7 +95,7 @@ impl ClusterState {
         }
     }
 
-    pub(crate) fn load_summary(&self, id: RoundId) -> Option<RoundSummary> {
+    pub fn load_summary(&self, id: RoundId) -> Option<RoundSummary> {
         if let Some(round) = self.rounds.get(&id) {
             return Some(round.build_summary());
         }
@@ -138,7 +138,7 @@ impl ClusterState {
     }
 
     /// Returns the rounds that have a record, hot or cold.
-    pub(crate) fn collect_recorded_rounds(&self) -> RoundSet {
+    pub fn collect_recorded_rounds(&self) -> RoundSet {
         let mut rounds = self.cold.recorded.clone();
         rounds.extend(self.rounds.keys().map(|id| id.0));
         rounds

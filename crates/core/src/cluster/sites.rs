@@ -75,6 +75,10 @@ fn check_max_weight(max_weight: Option<u64>) -> Result<()> {
 }
 
 impl ClusterState {
+    pub fn count_admitted_sites(&self) -> usize {
+        self.sites.values().filter(|site| !site.is_revoked).count()
+    }
+
     pub(crate) fn get_site(&self, site: SiteId) -> Result<&Site> {
         self.sites.get(&site).ok_or_else(|| Error::new(ErrorCode::NotFound, format!("site {site} does not exist")))
     }

@@ -3,8 +3,8 @@
 use super::Leader;
 use super::copies::iterate_digests;
 use super::live::LiveState;
-use crate::cluster::Round;
-use crate::ids::{NodeName, SiteId};
+use crate::cluster::{ClusterState, Round};
+use crate::ids::{NodeName, SiteId, UnixMillis};
 use crate::protocol::report::TimeBreakdown;
 use crate::protocol::view::{Explanation, QuorumView, RoundState};
 
@@ -94,24 +94,33 @@ pub(super) fn list_logged_findings(round: &Round) -> Vec<String> {
     findings
 }
 
+fn build_unmeasured_explanation(round: &Round, now_ms: UnixMillis) -> Explanation {
+    Explanation {
+        round: round.shape.round,
+        state: round.state,
+        elapsed_ms: round.ended_at_ms.unwrap_or(now_ms).saturating_sub(round.opened_at_ms),
+        findings: list_logged_findings(round),
+        last_offer_site: find_last_offer(round),
+        stragglers: Vec::new(),
+        aggregators: Vec::new(),
+        received_bytes: 0,
+        resent_bytes: 0,
+        masked_bytes: 0,
+    }
+}
+
+/// Returns the explanation that every coordinator can give.
+pub fn build_logged_explanation(state: &ClusterState, round: &Round) -> Explanation {
+    build_unmeasured_explanation(round, state.applied_at_ms)
+}
+
 impl Leader {
     pub(super) fn explain_round(&self, round: &Round) -> Explanation {
         self.explanations.get(&round.shape.round).cloned().unwrap_or_else(|| self.build_explanation(round))
     }
 
     pub(super) fn build_explanation(&self, round: &Round) -> Explanation {
-        let mut explanation = Explanation {
-            round: round.shape.round,
-            state: round.state,
-            elapsed_ms: round.ended_at_ms.unwrap_or(self.clock.get_wall_time()).saturating_sub(round.opened_at_ms),
-            findings: list_logged_findings(round),
-            last_offer_site: find_last_offer(round),
-            stragglers: Vec::new(),
-            aggregators: Vec::new(),
-            received_bytes: 0,
-            resent_bytes: 0,
-            masked_bytes: 0,
-        };
+        let mut explanation = build_unmeasured_explanation(round, self.clock.get_wall_time());
         let Some(live) = self.live.as_ref().filter(|live| live.round == round.shape.round) else {
             explanation.findings.push("This leader has no measurements of the round.".into());
             return explanation;

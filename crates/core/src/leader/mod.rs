@@ -50,6 +50,7 @@ use cold::ColdMonitor;
 pub use cold::list_requested_cold_rounds;
 use copies::Replication;
 use download_order::DownloadOrder;
+pub use explain::build_logged_explanation;
 use live::LiveState;
 use norms::NormCheck;
 use placement::PlacementTimers;
@@ -58,6 +59,7 @@ pub use requests::is_linearizable;
 use retention::ReaderPins;
 pub use site_monitor::compute_site_poll_ms;
 pub use status::build_leaderless_status;
+pub use views::build_round_view;
 
 use crate::cluster::{ClusterState, Command, MAX_HISTORY_ROUND_COUNT, Round};
 use crate::identity::Identity;

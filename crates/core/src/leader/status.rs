@@ -9,7 +9,6 @@ use super::copies::{collect_latest_rounds, count_expected_copies, iterate_digest
 use super::explain::{LISTED_COUNT, list_logged_findings};
 use super::live::LiveState;
 use super::outliers::find_recent_outliers;
-use super::progress::estimate_remaining_ms;
 use super::retention::can_expiry_resolve;
 use super::round_options::build_checked_round;
 use super::warnings::STOPPED_ABORT_COUNT;
@@ -282,10 +281,7 @@ impl Leader {
         let owners =
             self.aggregators.iterate_entries().filter_map(|(_, entry)| Some((entry, entry.get_active_progress()?)));
         let owner_count = owners.clone().count() as f32;
-        let (mut passes, mut remaining_bytes, mut rate) = (BTreeMap::new(), 0.0, 0.0);
-        let received_bytes: f64 = owners.clone().map(|(_, progress)| progress.received_bytes as f64).sum();
-        let elapsed_ms =
-            self.clock.get_wall_time().saturating_sub(round.first_offer_at_ms.unwrap_or(round.opened_at_ms));
+        let mut passes = BTreeMap::new();
         for (owner, progress) in owners {
             // A report's fractions are of the offers that the aggregator knew.
             let changes = round.get_member_changes(owner.applied_version).iter();
@@ -303,8 +299,6 @@ impl Leader {
                 entry.is_ahead |= pass.is_ahead;
                 entry.done_fraction += pass.done_fraction / owner_count;
             }
-            remaining_bytes += progress.remaining_bytes as f64;
-            rate += owner.get_site_ingress_rate();
         }
         let mut stragglers = live.sites.list_stragglers(usize::MAX);
         stragglers.retain(|straggler| live.sites.awaited_sites.binary_search(&straggler.site).is_ok());
@@ -314,9 +308,9 @@ impl Leader {
             deadline_at_ms: live.deadline_at_ms,
             done_fraction: is_known
                 .then(|| slices.iter().map(|slice| slice.done_fraction).sum::<f32>() / slices.len() as f32),
-            remaining_ms: estimate_remaining_ms(remaining_bytes, rate, received_bytes, elapsed_ms).filter(|_| is_known),
+            remaining_ms: self.estimate_remaining_ms(live, round).filter(|_| is_known),
             findings: [list_logged_findings(round), self.list_current_waits(live, round)].concat(),
-            refold_causes: self.list_refold_causes(state, live, round),
+            refold_causes: self.list_refold_causes(live, round),
             passes: passes.into_values().collect(),
             slices,
             stragglers,

@@ -30,7 +30,7 @@ fn get_visible_sites(round: &Round, reader: &Identity) -> Option<RangeInclusive<
     }
 }
 
-pub(super) fn build_round_view(state: &ClusterState, round: &Round, reader: &Identity) -> RoundView {
+pub fn build_round_view(state: &ClusterState, round: &Round, reader: &Identity) -> RoundView {
     let mut view = RoundView {
         round: round.shape.round,
         state: round.state,

@@ -28,6 +28,11 @@ impl Aggregator {
         self.disconnected_at.is_some_and(|at| !self.is_report_late(at))
     }
 
+    /// Returns whether this leader has seen it restart during the live round.
+    pub fn has_restarted(&self) -> bool {
+        self.restart_count > 0
+    }
+
     /// Each restart discards its unaccepted work, so one that is never down for long can still finish nothing.
     pub fn is_restarting_repeatedly(&self) -> bool {
         self.restart_count > 1

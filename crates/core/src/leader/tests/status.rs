@@ -93,6 +93,7 @@ fn count_the_sites_that_can_still_offer_toward_the_progress() {
 fn give_no_estimate_while_no_aggregator_receives() {
     let mut harness = Harness::new(2, 2, 1);
     harness.start_round(None);
+    harness.run_for(1000);
     for (total_rate, is_receiving, expected) in
         [(100, true, Some(5000)), (50, true, Some(10_000)), (1, false, None), (0, true, None)]
     {
