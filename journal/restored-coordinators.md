@@ -18,6 +18,8 @@ The aggregators are the only other machines that have seen the lost entries.
 | A hash chain over the entries | A leader cannot check an old link once the log is purged |
 | **A random timeline ID at each restart of all coordinators** | One log entry and about 50 bytes of state for each such restart |
 
+Within a timeline, terms are compared too, because a deposed leader's uncommitted entries can take the versions of lost ones ([N520](bugs/N520-uncommitted-entries-hide-lost-changes.md)).
+
 How many aggregators must confirm? Those that confirm must meet every set that can commit a round, and two failure domains can.
 
 | Option | Result |

@@ -11,11 +11,3 @@ Unless stated, the runs used a build between 0.3.0 and 0.4.0 with the fixes of H
 | K10 | [A healthy site was dropped as silent](bugs/K10-healthy-site-dropped-as-silent.md) | 34 rounds, which that file lists | No site was dropped as silent |
 
 K14 and K29 had no script either. Both were reproduced, and have tests.
-
-## N520: no suspension after two old disks
-
-`test_two_old_disks_and_a_coordinator_that_missed_a_change_do_not_resume[leader-restore_block_snapshots]` failed once at 8a28614, at a load of about 200. The cluster did wait for the aggregator
-that had stored the revocation, and then became healthy without a suspension. The nodes' logs were not kept, and the test stops before it checks the revocation.
-
-Either a confirmed revocation was lost, or the former leader received it after all, from a socket of a killed coordinator that the test's reset missed. In the second case the outcome is right.
-Ninety repetitions at a9f31c5, 30 at a time beside a build, were all suspended. The test is unchanged. **Next:** at a failure, keep the logs and ask whether site 1 is revoked.

@@ -19,6 +19,7 @@ from tests.support.recovery import (
     wait_for_stored_actions,
     wait_for_warning,
 )
+from tests.support.workload import Workload
 from tests.test_backup import create_backup, publish_rounds, restore_backup
 from tests.test_deploy import run_init
 
@@ -313,6 +314,32 @@ def test_two_old_disks_and_a_coordinator_that_missed_a_change_do_not_resume(
     cluster.spawn_nodes(["aggregator-1"])
     recover_after_all_reports(cluster)
     cluster.run_command("round", "list", site=1).expect_error(EXIT_REFUSED, "revoked")
+
+
+@pytest.mark.parametrize("restore", [restore_coordinators, restore_block_snapshots])
+def test_uncommitted_entries_of_a_deposed_leader_do_not_hide_lost_changes(start_cluster, tmp_path, restore):
+    workload = Workload(tmp_path / "workload", range(1, 17), element_count=1000)
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, isolated=True)
+    round_number = cluster.open_round()
+    cluster.wait_until_healthy()
+    snapshots, survivor = save_coordinators(cluster), cluster.get_leader()
+    del snapshots[survivor]
+    # Heartbeats pass, so the leader appends offers that no follower receives.
+    for node in snapshots:
+        cluster.network.drop_large_link_packets(survivor, cluster.get_listen_ports(node), 400)
+    submits = workload.start_submits(cluster, round_number)
+    time.sleep(2)
+    for submit in submits.values():
+        submit.kill()
+    cluster.cut_off(survivor)
+    cluster.run_command("site", "revoke", 1).expect_success()
+    restore(cluster, snapshots)
+    cluster.network.reset_connections(cluster.get_listen_ports(survivor))
+    cluster.network.heal_partitions()
+    recover_after_all_reports(cluster)
+    cluster.run_command("round", "list", site=1).expect_error(EXIT_REFUSED, "revoked")
+    assert cluster.show_round(round_number)["state"] == "aborted"
+    cluster.wait_until_healthy()
 
 
 def test_restore_does_not_undo_a_confirmed_decline(cluster):

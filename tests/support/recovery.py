@@ -81,7 +81,7 @@ def retry_recover(cluster: Cluster, *arguments: str) -> dict:
 
 def read_head(cluster: Cluster, node: str) -> dict:
     path = cluster.get_data_directory(node) / "metadata/head"
-    return msgpack.unpackb(path.read_bytes()[32:]) if path.exists() else {}
+    return msgpack.unpackb(path.read_bytes()[32:], strict_map_key=False) if path.exists() else {}
 
 
 def wait_for_stored_heads(cluster: Cluster, nodes: list[str], last_round: int, has_ended: bool) -> None:

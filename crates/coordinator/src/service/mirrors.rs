@@ -47,7 +47,10 @@ pub async fn check_position_report(raft_node: &RaftNode, node: &str, report: &Po
         if state.get_revocations().is_revoked(&Identity::Aggregator(node.into())) {
             return Err(build_identity_error(node));
         }
-        state.get_suspension().is_none() && state.is_behind(report)
+        match state.get_suspension() {
+            None => state.is_behind(report),
+            Some(_) => report.stored.as_ref().is_some_and(|head| state.find_conflicting_version(head).is_some()),
+        }
     };
     // A deposed leader is behind too, but cannot commit.
     if is_suspect {

@@ -117,7 +117,9 @@ impl StateMachine {
             EntryPayload::Blank => None,
             EntryPayload::Normal(proposal) => {
                 let is_replay = Some(&entry.log_id.index) <= self.0.replayed_index.get();
-                Some(apply_proposal(&mut applied.state, Version(entry.log_id.index), proposal, is_replay))
+                let version = Version(entry.log_id.index);
+                applied.state.record_term(version, entry.log_id.leader_id.term, &proposal.command);
+                Some(apply_proposal(&mut applied.state, version, proposal, is_replay))
             }
             EntryPayload::Membership(membership) => {
                 applied.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);

@@ -464,3 +464,28 @@ fn merge_reopens_no_used_or_replaced_invitation() {
         }
     }
 }
+
+fn commit_in_term(fixture: &mut Fixture, term: u64, command: Command) {
+    fixture.state.record_term(Version(fixture.state.version.0 + 1), term, &command);
+    fixture.commit(command);
+}
+
+#[test]
+fn longer_log_of_a_deposed_leader_does_not_hide_the_changes_of_its_successor() {
+    let mut lost = Fixture::new(3, 2, 2);
+    commit_in_term(&mut lost, 1, set_max_weight(3, 5));
+    let shared_head = lost.state.build_metadata_head(String::new());
+    let mut restored = copy_fixture(&lost);
+    (1..=4).for_each(|max_weight| commit_in_term(&mut restored, 1, set_max_weight(2, max_weight)));
+    commit_in_term(&mut lost, 2, set_max_weight(1, 9));
+    let is_behind = |fixture: &Fixture, head: &MetadataHead| {
+        fixture.state.is_behind(&PositionReport { stored: Some(head.clone()), ..Default::default() })
+    };
+    let lost_head = lost.state.build_metadata_head(String::new());
+    assert!(is_behind(&restored, &lost_head) && !is_behind(&restored, &shared_head));
+    assert!(!is_behind(&lost, &lost_head) && !is_behind(&lost, &shared_head));
+
+    merge_log(&mut restored, &lost);
+    assert_eq!(list_max_weights(&restored), [Some(9), None, Some(5)]);
+    assert!(!is_behind(&restored, &lost_head) && !is_behind(&restored, &shared_head));
+}

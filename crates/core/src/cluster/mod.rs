@@ -39,6 +39,7 @@ mod sites;
 mod skipped_log;
 mod state_import;
 mod steps;
+mod terms;
 #[cfg(test)]
 pub(crate) mod tests;
 mod timeline;

@@ -411,8 +411,15 @@ impl ClusterState {
         self.timelines.deferred_removals.extend(other.deferred_removals.iter().cloned());
         let last_ended_round = RoundId(head.rounds.committed.max().unwrap_or_default());
         let head_end = TimelineEnd { version: head.position.version, last_ended_round, is_recovered: true };
-        for (&timeline, &end) in other.ends.iter().chain([(&head.position.timeline, &head_end)]) {
+        let other_ends = other.ends.iter().map(|(timeline, &end)| (*timeline, end, other.terms.get(timeline)));
+        for (timeline, end, terms) in other_ends.chain([(head.position.timeline, head_end, Some(&head.terms))]) {
             let known = self.timelines.ends.entry(timeline).or_default();
+            if end.version > known.version {
+                self.timelines.terms.remove(&timeline);
+                self.timelines
+                    .terms
+                    .extend(terms.filter(|terms| !terms.is_empty()).map(|terms| (timeline, terms.clone())));
+            }
             *known = std::cmp::max_by_key(*known, end, |end| end.version);
         }
     }

@@ -16,7 +16,7 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{Incarnation, NodeName, RoundId, RoundSet, TimelineId, UnixMillis, Version};
 use crate::model::Model;
 use crate::protocol::archive::ArchiveChange;
-use crate::protocol::metadata::{MetadataHead, Position, PositionReport};
+use crate::protocol::metadata::{MetadataHead, Position, PositionReport, Terms};
 use crate::protocol::opening::RoundOpening;
 use crate::protocol::records::ActionRecord;
 use crate::settings::NodeSpec;
@@ -84,6 +84,9 @@ pub(crate) struct Timelines {
     /// By the version that began a timeline. See `Lineage`.
     #[serde(default)]
     pub(super) lineage_checksums: BTreeMap<Version, u64>,
+    /// See `ClusterState::record_term`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) terms: BTreeMap<TimelineId, Terms>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -194,6 +197,7 @@ impl ClusterState {
             retired_ca_count: self.access.trusted_cas.first_index,
             live_round: self.get_live_round().map(|round| RoundOpening::from_round(round).into()),
             opened_rounds: self.timelines.opened_rounds.clone(),
+            terms: self.timelines.terms.get(current).cloned().unwrap_or_default(),
             surplus_records: Default::default(),
             scheduled_at_ms: self.scheduled_at_ms.map(|at_ms| at_ms.saturating_add_signed(-self.clock_offset_ms)),
             last_confirmed_round: RoundId::default(),
@@ -212,8 +216,9 @@ impl ClusterState {
 
     pub fn is_behind(&self, report: &PositionReport) -> bool {
         let is_recovered = self.timelines.ends.get(&report.assigned.timeline).is_some_and(|end| end.is_recovered);
-        report.stored.as_ref().is_some_and(|head| !self.has_reached(head.position))
-            || !is_recovered && !self.has_reached(report.assigned)
+        let lacks_head =
+            |head: &MetadataHead| !self.has_reached(head.position) || self.find_conflicting_version(head).is_some();
+        report.stored.as_ref().is_some_and(lacks_head) || !is_recovered && !self.has_reached(report.assigned)
     }
 
     /// `previous_version` is the state's version before this entry.
@@ -231,12 +236,15 @@ impl ClusterState {
                 // First, because the aggregator cannot have seen this entry, but may have seen another of its version.
                 self.end_timeline(previous_version);
                 if self.is_behind(&report) {
+                    report.stored.iter().for_each(|head| self.exclude_conflicting_entries(head));
                     self.suspend_cluster(self.build_suspension_error(&node, &report));
                 } else {
                     self.timelines.ends.remove(&self.timelines.current);
                 }
             }
-            (TimelineCommand::Suspend { .. }, _) => {}
+            (TimelineCommand::Suspend { report, .. }, Some(_)) => {
+                report.stored.iter().for_each(|head| self.exclude_conflicting_entries(head));
+            }
             (TimelineCommand::ImportRound(round), Some(_)) => self.import_unnamed_round(round)?,
             (TimelineCommand::ImportRecord { round, definition }, Some(_)) => self.import_round(round, definition)?,
             (TimelineCommand::Undelete(manifest), Some(_)) => self.undelete_round(manifest)?,

@@ -2,6 +2,8 @@
 //!
 //! It shows when the coordinators were restored from an old copy, and it holds what they then lack.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -19,6 +21,9 @@ pub struct Position {
     pub timeline: TimelineId,
     pub version: Version,
 }
+
+/// The latest Raft terms of one timeline, by the version of their first command.
+pub type Terms = BTreeMap<Version, u64>;
 
 /// An aggregator stores a head after its configuration and its newest records.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,6 +57,9 @@ pub struct MetadataHead {
     /// A write quorum has stored the end of this round. A later leader may hear from no such quorum.
     #[serde(default)]
     pub last_confirmed_round: RoundId,
+    /// Of the timeline of `position`. Empty before feature version 7.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub terms: Terms,
     /// Only in a report: the rounds and the pages that the aggregator still has, beyond those that it must store.
     #[serde(default, skip_serializing_if = "are_empty")]
     pub surplus_records: [RoundSet; 2],
