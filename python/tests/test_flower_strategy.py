@@ -375,6 +375,29 @@ def test_arrays_that_a_wrapper_only_evaluates_are_not_the_latest_round(
     assert grid.run_strategy({}, 1) == {"student": 4}
 
 
+@pytest.mark.parametrize(("expose_means", "expected"), [(True, 4), (False, 3)])
+def test_run_that_is_interrupted_in_an_evaluation_does_not_resume_from_its_arrays(
+    cluster, expose_means, expected
+):
+    """The mean of round 2 is 3. If sites cannot read it, the run resumes from that of round 1."""
+
+    class ShiftedEvaluation(ShardfoldFedAvg):
+        def configure_evaluate(self, server_round, arrays, config, grid):
+            record = build_record({"student": arrays["student"].numpy() + 100})
+            super().configure_evaluate(server_round, record, config, grid)
+            if server_round == 2:
+                raise KeyboardInterrupt
+            return []
+
+    grid = LocalGrid(cluster, lambda arrays: {"student": arrays["student"] + 1})
+    strategy = ShiftedEvaluation(
+        profile=cluster.operator_profile, fraction_evaluate=1.0, expose_means=expose_means
+    )
+    with pytest.raises(KeyboardInterrupt):
+        strategy.start(grid, build_record(build_ones("student")), 2)
+    assert grid.run_strategy({}, 1) == {"student": expected}
+
+
 class DelegatingStrategy(Strategy):
     """Like Flower's wrappers, it runs its own `start`."""
 

@@ -42,6 +42,9 @@ from shardfold.flower._wrappers import (
 from shardfold.optimizer import Optimizer
 from shardfold.views import ModelDescription, RoundView
 
+# The metric of a published round whose arrays a wrapper has passed only to `configure_evaluate`.
+EVALUATION_MARK = "is_flower_evaluation"
+
 
 def _end_round(operator: Operator, round: int, is_hidden: bool) -> None:
     """Aborts a live `round`, which would block the next, and deletes a mean that has no noise."""
@@ -155,7 +158,7 @@ class ShardfoldFedAvg(FedAvg):
         self._base = round
         self._base_arrays = {name: copy(array) for name, array in arrays.items()}
 
-    def _publish_if_changed(self, arrays: ArrayRecord) -> int:
+    def _publish_if_changed(self, arrays: ArrayRecord, is_evaluation: bool = False) -> int:
         """Returns the committed round that holds `arrays`."""
         view = None if self._base is None else self._waiting_operator.get_round(self._base)
         if view and collect_data(arrays) == collect_data(self._base_arrays):
@@ -181,7 +184,7 @@ class ShardfoldFedAvg(FedAvg):
                 self._stored_names = find_stored_names(arrays, model, tied)
                 self._is_order_presumed = False
             stored = view_record(arrays, self._stored_names, arrays if self._adds_noise else tied)
-            base = self._publish_arrays(stored, model)
+            base = self._publish_arrays(stored, model, is_evaluation)
         else:
             self._stored_names = build_resumed_names(model, self.tied)
             self._is_order_presumed = self.array_names is None and read_stored_names(model) is None
@@ -273,7 +276,7 @@ class ShardfoldFedAvg(FedAvg):
             raise _build_order_error()
         self._stored_names = dict(zip(report["names"], report["stored-names"], strict=True))
 
-    def _publish_arrays(self, stored: Mapping[str, Any], model: ModelDescription) -> int:
+    def _publish_arrays(self, stored: Mapping[str, Any], model: ModelDescription, is_evaluation: bool) -> int:
         """Also records the order of the arrays, if a resumed run would otherwise not know it."""
         resumed_names = build_resumed_names(model, self.tied)
         is_same_order = list(resumed_names.items()) == list(self._stored_names.items())
@@ -289,22 +292,26 @@ class ShardfoldFedAvg(FedAvg):
                 _, latest = self._waiting_operator.fetch_arrays(progress=False)
                 stored = {**stored, **{name: latest[name] for name in omitted_names}}
         change = {"is_new_layout": False, "freeze_globs": [], "copy_globs": [], "metadata": metadata}
+        metrics = {EVALUATION_MARK: 1} if is_evaluation else None
         return self._waiting_operator._upload(
-            stored, None, False, "publish", change=change, until="committed"
+            stored, None, False, "publish", metrics=metrics, change=change, until="committed"
         )["round"]
 
     def _find_latest_visible_round(self) -> int:
-        """A ServerApp that was killed can leave a hidden mean, which has no noise."""
-        summaries = self._waiting_operator.list_rounds()
-        kept = [
-            item["round"] for item in summaries if item["state"] == "committed" and not item["is_deleted"]
-        ]
-        for round in sorted(kept, reverse=True):
+        """An interrupted ServerApp can leave a hidden mean without noise, or arrays for an evaluation."""
+        trained_bases = set()
+        for round in sorted((item["round"] for item in self._waiting_operator.list_rounds()), reverse=True):
             view = self._waiting_operator.get_round(round)
-            if is_downloadable(view):
+            trained_bases.add(view["base"])
+            if not is_downloadable(view):
+                continue
+            if EVALUATION_MARK not in view["metrics"] or round in trained_bases:
                 check_result_kind(view)
                 return round
-        raise build_argument_error("initial_arrays is empty and the cluster has no committed round")
+            log(WARNING, "Skipping shardfold round %d: a wrapper has only evaluated its arrays", round)
+        raise build_argument_error(
+            "initial_arrays is empty and the cluster has no committed round to train from"
+        )
 
     def _finish_round(self, arrays: ArrayRecord) -> None:
         """Publishes a mean to which a wrapper has added noise, and only then deletes the original."""
@@ -331,10 +338,10 @@ class ShardfoldFedAvg(FedAvg):
                 reason = reply.error.reason if reply.has_error() else "its reply has no site ID"
                 log(WARNING, "Node %d needs the offload_arrays mod and a site profile: %s", node, reason)
 
-    def _build_settings(self, arrays: ArrayRecord) -> ConfigRecord:
+    def _build_settings(self, arrays: ArrayRecord, is_evaluation: bool = False) -> ConfigRecord:
         return ConfigRecord(
             {
-                "base": self._publish_if_changed(arrays),
+                "base": self._publish_if_changed(arrays, is_evaluation),
                 "names": list(self._stored_names),
                 "stored-names": list(self._stored_names.values()),
                 "declared-names": list(self._declared_ties),
@@ -491,7 +498,8 @@ class ShardfoldFedAvg(FedAvg):
         if not messages:
             self._publish_result(run.arrays, run.is_last_round)
         else:
-            settings = self._build_settings(arrays)
+            global_arrays = convert_record(run.arrays, arrays) or arrays
+            settings = self._build_settings(arrays, collect_data(global_arrays) != collect_data(arrays))
             if self._is_order_presumed and not has_evident_order(self._stored_names):
                 if self.fraction_train == 0:
                     raise _build_order_error()
