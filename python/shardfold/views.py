@@ -121,6 +121,7 @@ class RoundView(_RoundBase):
     metric_site_counts: dict[str, int]
     evaluation: dict[str, float]
     imported_step_count: int
+    learning_rate_step_count: int
 
 
 class RoundSummary(_RoundBase):

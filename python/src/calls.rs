@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shardfold::{resolve_interval, resolve_quorum, resolve_round_times};
+use shardfold::{resolve_interval, resolve_quorum, resolve_round_times, resolve_sample};
 use shardfold_client::Client;
 use shardfold_config::parse_duration;
 use shardfold_core::error::Result;
@@ -52,6 +52,8 @@ pub enum Call {
 #[derive(Deserialize)]
 pub struct RoundArguments {
     sites: Option<Vec<SiteId>>,
+    sample: Option<u32>,
+    sample_seed: Option<u64>,
     cutoff: Option<String>,
     deadline: Option<String>,
     max_overtime: Option<String>,
@@ -67,6 +69,7 @@ impl RoundArguments {
         let (cutoff_ms, deadline_ms) = resolve_round_times(parse_time(self.cutoff)?, parse_time(self.deadline)?, every);
         Ok(RoundOptions {
             sites: self.sites,
+            sample: resolve_sample(self.sample, self.sample_seed)?,
             cutoff_ms,
             deadline_ms,
             max_overtime_ms: parse_time(self.max_overtime)?.map(|overtime| overtime.as_millis() as u64),

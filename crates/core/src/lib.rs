@@ -25,6 +25,7 @@ pub mod pooled_buffer;
 pub mod protocol;
 pub mod rebase;
 pub mod role;
+pub mod sample;
 pub mod settings;
 pub mod site_waits;
 pub mod slice_memory;

@@ -18,7 +18,7 @@ use shardfold_config::parse_duration;
 use shardfold_core::error::{Error, ErrorCode};
 use tokio::signal::unix::{SignalKind, signal};
 
-pub use crate::commands::round::{resolve_interval, resolve_quorum, resolve_round_times};
+pub use crate::commands::round::{resolve_interval, resolve_quorum, resolve_round_times, resolve_sample};
 use crate::commands::{archive, backup, records, recover, round, server, settings, status, transfer};
 pub use crate::context::{Context, build_self_command, set_self_command};
 use crate::output::{CommandResult, Output};

@@ -197,6 +197,11 @@ impl Config {
         if seed / 160_000 % 2 == 1 && config.uplink_rates.len() >= 2 {
             config.round_options.quorum = Some(crate::quorum::draw_quorum(config.uplink_rates.len(), random));
         }
+        if seed / 1_280_000 % 2 == 1 && config.uplink_rates.len() >= 2 {
+            let min_count = config.round_options.quorum.map_or(2, |quorum| quorum.site_count);
+            let site_count = random.random_range(min_count..=min_count.max(config.uplink_rates.len() as u32 - 1));
+            config.round_options.sample = Some(shardfold_core::sample::Sample { site_count, seed });
+        }
         config
     }
 

@@ -231,6 +231,7 @@ impl Simulation {
         });
         self.config.round_options.deadline_ms = Config::default().round_options.deadline_ms;
         (self.config.round_options.max_overtime_ms, self.config.round_options.quorum) = (None, None);
+        self.config.round_options.sample = None;
         self.remove_update_limit();
         self.remove_norm_ratio();
         let round = self.run_round(self.compute_progress_timeout());

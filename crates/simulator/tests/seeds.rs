@@ -77,6 +77,15 @@ fn cut_off_after_the_quorum_under_random_faults() {
     assert!(path_counts.iter().all(|&n| n >= 20) && total.recovery_count > 0, "the seeds miss a path: {total:?}");
 }
 
+/// The second range adds a quorum, and the third optimizers and revocations.
+#[test]
+fn keep_promises_with_a_sample_of_the_sites() {
+    let run_or_panic = |seed| run_seed(seed).unwrap_or_else(|violation| panic!("{violation}"));
+    let seeds = (1_280_450..1_280_550).into_par_iter().chain(1_440_450..1_440_550).chain(1_282_450..1_282_550);
+    let total: Statistics = seeds.map(run_or_panic).sum();
+    assert!(total.drop_count >= 20 && total.recovery_count > 0, "the seeds miss a path: {total:?}");
+}
+
 #[test]
 fn keep_promises_through_correlated_outages() {
     let run_or_panic = |seed| run_seed(seed).unwrap_or_else(|violation| panic!("{violation}"));

@@ -79,6 +79,8 @@ class Operator(Client):
         self,
         sites: Iterable[int] | None = None,
         *,
+        sample: int | None = None,
+        sample_seed: int | None = None,
         cutoff: Duration | None = None,
         deadline: Duration | None = None,
         max_overtime: Duration | None = None,
@@ -95,7 +97,8 @@ class Operator(Client):
         """Opens the next round for `sites`, or for all. `cutoff` and `deadline` count from the opening.
 
         `max_overtime` limits how much longer than until the deadline any upload may take. With a `quorum`,
-        the cutoff comes `grace` after that many sites have offered, unless `cutoff` is earlier.
+        the cutoff comes `grace` after that many sites have offered, unless `cutoff` is earlier. With a
+        `sample`, the round invites only that many sites, at random. A `sample_seed` makes that repeatable.
 
         After a round with an optimizer, name one or "none". After a round of deltas, state `updates`. A round
         of deltas also accepts updates that were trained from up to `max_staleness` commits before `base`.
@@ -103,6 +106,8 @@ class Operator(Client):
         """
         options = _build_round_options(
             sites,
+            sample,
+            sample_seed,
             cutoff,
             deadline,
             max_overtime,
@@ -159,6 +164,8 @@ class Operator(Client):
         every: Duration | None = None,
         sites: Iterable[int] | None = None,
         *,
+        sample: int | None = None,
+        sample_seed: int | None = None,
         cutoff: Duration | None = None,
         deadline: Duration | None = None,
         max_overtime: Duration | None = None,
@@ -174,12 +181,14 @@ class Operator(Client):
     ) -> None:
         """Opens a round at most once in `every`. `base="latest"` bases each on the latest committed round.
 
-        With a `quorum` and without `every`, the rounds run back to back.
+        With a `quorum` and without `every`, the rounds run back to back. Each round draws its own `sample`.
         """
         if base not in ("latest", None):
             raise build_argument_error(f"base={base!r}; expected 'latest' or None")
         options = _build_round_options(
             sites,
+            sample,
+            sample_seed,
             cutoff,
             deadline,
             max_overtime,
@@ -279,6 +288,8 @@ def _build_step_options(
 
 def _build_round_options(
     sites: Iterable[int] | None,
+    sample: int | None,
+    sample_seed: int | None,
     cutoff: Duration | None,
     deadline: Duration | None,
     max_overtime: Duration | None,
@@ -289,6 +300,8 @@ def _build_round_options(
 ) -> dict[str, object]:
     return {
         "sites": None if sites is None else list(sites),
+        "sample": sample,
+        "sample_seed": sample_seed,
         "cutoff": format_duration(cutoff),
         "deadline": format_duration(deadline),
         "max_overtime": format_duration(max_overtime),

@@ -198,6 +198,7 @@ impl MockCluster {
                 abort_reason: None,
                 is_pinned: false,
                 imported_step_count: 0,
+                learning_rate_step_count: 0,
                 is_hidden_from_sites: false,
                 is_deleted: false,
             }),

@@ -13,7 +13,8 @@ use crate::settings::SettingValue;
 impl RoundOptions {
     /// Returns the feature version below which a node would skip one of these options.
     pub fn get_feature_version(&self) -> FeatureVersion {
-        if self.quorum.is_some() || !self.update_dtype.is_f32() || !self.result_dtype.is_f32() {
+        let is_narrow = !self.update_dtype.is_f32() || !self.result_dtype.is_f32();
+        if is_narrow || self.quorum.is_some() || self.sample.is_some() || self.learning_rate_schedule.is_some() {
             FeatureVersion::V7
         } else {
             FeatureVersion::default()

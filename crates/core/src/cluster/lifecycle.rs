@@ -82,6 +82,9 @@ impl ClusterState {
         }
         self.schedule = schedule.map(|mut schedule| {
             schedule.options.is_kind_required &= self.has_feature_version(super::FeatureVersion::V4);
+            if let Some(rates) = &mut schedule.options.learning_rate_schedule {
+                rates.set_after_round = Some(self.last_round);
+            }
             schedule
         });
         Ok(())
@@ -99,7 +102,8 @@ impl ClusterState {
         self.build_round(&options)
     }
 
-    pub(crate) fn list_invited_sites(&self, options: &RoundOptions) -> Vec<SiteId> {
+    /// Returns the sites that `options` invite, before any sample is drawn from them.
+    pub(crate) fn list_eligible_sites(&self, options: &RoundOptions) -> Vec<SiteId> {
         let mut invited: Vec<SiteId> = match &options.sites {
             Some(sites) => sites.clone(),
             None => self.sites.iter().filter(|(_, site)| !site.is_revoked).map(|(&id, _)| id).collect(),
@@ -112,10 +116,13 @@ impl ClusterState {
     /// Validates `options` and returns the round that they would open.
     pub(crate) fn build_round(&self, options: &RoundOptions) -> Result<Round> {
         let RoundOptions { cutoff_ms, deadline_ms, min_sites, base, pass_size, .. } = *options;
-        let invited = self.list_invited_sites(options);
+        let mut invited = self.list_eligible_sites(options);
         for &site in &invited {
             let is_admitted = self.sites.get(&site).is_some_and(|site| !site.is_revoked);
             check_argument(is_admitted, || format!("site {site} is unknown or revoked; run `site add` first"))?;
+        }
+        if let Some(sample) = options.sample {
+            sample.select_sites(self.get_next_round(), &mut invited);
         }
         check_argument((1..=invited.len()).contains(&(min_sites as usize)), || {
             format!("min_sites is {min_sites}, but must be from 1 to the number of invited sites, {}", invited.len())
@@ -135,7 +142,7 @@ impl ClusterState {
         )?;
         let round = self.assemble_round(RoundKind::Average, invited, options);
         let round = match &options.optimizer {
-            Some(optimizer) => self.add_optimizer(round, optimizer)?,
+            Some(optimizer) => self.add_optimizer(round, optimizer, options.learning_rate_schedule.as_ref())?,
             None => round,
         };
         Ok(self.add_result_dtype(round, options.result_dtype))
@@ -197,6 +204,7 @@ impl ClusterState {
             accepted_count: 0,
             acceptance: None,
             step: None,
+            learning_rate_position: Default::default(),
             abort_reason: None,
             is_pinned: false,
             is_deleted: false,

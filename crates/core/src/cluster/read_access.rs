@@ -27,7 +27,8 @@ impl ClusterState {
         Err(Error::new(ErrorCode::NotInvited, message))
     }
 
-    /// A schedule counts, because sites download its next base before that round opens.
+    /// A schedule counts, because sites download its next base before that round opens. One with a sample does not,
+    /// because most sites are not in its next round.
     fn is_base_of_invitation(&self, id: RoundId, site: SiteId) -> bool {
         let is_base = |base: Option<RoundId>| base.or_else(|| self.find_latest_result()) == Some(id);
         let is_live_base = self.get_live_round().is_some_and(|live| {
@@ -37,7 +38,8 @@ impl ClusterState {
         });
         is_live_base
             || self.schedule.as_ref().is_some_and(|schedule| {
-                schedule.options.sites.as_ref().is_none_or(|sites| sites.contains(&site))
+                schedule.options.sample.is_none()
+                    && schedule.options.sites.as_ref().is_none_or(|sites| sites.contains(&site))
                     && is_base(schedule.options.base.filter(|_| !schedule.is_base_latest))
             })
     }

@@ -17,7 +17,7 @@ use crate::metrics::{MetricMean, MetricValues};
 use crate::model::{Model, ModelName};
 use crate::protocol::opening::{RoundQuorum, UpdateRules};
 use crate::protocol::view::{QuorumView, RoundState, RoundSummary, SiteOutcome};
-use crate::step::Step;
+use crate::step::{LearningRatePosition, Step};
 use crate::sum_name::SumKind;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,6 +32,9 @@ pub struct Round {
     pub base: Option<RoundId>,
     #[serde(default)]
     pub step: Option<Arc<Step>>,
+    /// After this round's step.
+    #[serde(default, skip_serializing_if = "LearningRatePosition::is_initial")]
+    pub learning_rate_position: LearningRatePosition,
     #[serde(default)]
     pub update_rules: UpdateRules,
     pub min_sites: u32,

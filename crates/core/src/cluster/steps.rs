@@ -10,7 +10,7 @@ use crate::layout::{DEFAULT_UNSTEPPED_GLOBS, VARIANCE_GLOBS};
 use crate::layout::{LaneType, Layout, ResultRounding, TensorSpec};
 use crate::model::Model;
 use crate::protocol::view::RoundState;
-use crate::step::{Optimizer, RunningStatistics, Step};
+use crate::step::{LearningRateSchedule, Optimizer, RunningStatistics, Step};
 use crate::sum_name::{SumKind, SumName};
 use crate::update_kind::{ResultDtype, UpdateKind};
 
@@ -66,7 +66,12 @@ impl ClusterState {
         Ok((round, manifest.ok_or_else(build_error)?))
     }
 
-    pub(super) fn add_optimizer(&self, round: Round, optimizer: &Optimizer) -> Result<Round> {
+    pub(super) fn add_optimizer(
+        &self,
+        mut round: Round,
+        optimizer: &Optimizer,
+        rates: Option<&LearningRateSchedule>,
+    ) -> Result<Round> {
         let Some(base) = round.base else {
             let message = "an optimizer needs a base round; `model publish` commits the initial weights";
             return Err(Error::new(ErrorCode::InvalidArgument, message));
@@ -92,6 +97,13 @@ impl ClusterState {
                 base.shape.round
             )
         })?;
+        let (mut optimizer, mut position) = (optimizer.clone(), base.learning_rate_position);
+        if let Some(rates) = rates {
+            position = rates.find_start(round.shape.round, position);
+            optimizer.learning_rate = rates.compute_rate(optimizer.learning_rate, position.step_count);
+            position.step_count = position.step_count.saturating_add(1);
+        }
+        round.learning_rate_position = position;
         let has_16_bit_lanes = model.has_16_bit_lanes();
         let mut kinds = vec![SumKind::Final];
         kinds.extend(optimizer.algorithm.get_moments());
@@ -127,6 +139,7 @@ impl ClusterState {
         let mut round = Round {
             state: RoundState::Closed,
             base: Some(base.shape.round),
+            learning_rate_position: base.learning_rate_position,
             min_sites: 0,
             cutoff_at_ms: self.applied_at_ms,
             invited: Vec::new(),
@@ -146,7 +159,7 @@ impl ClusterState {
     pub(super) fn check_scheduled_optimizer(&self, optimizer: &Optimizer, is_base_latest: bool) -> Result<()> {
         check_argument(is_base_latest, || "a schedule with an optimizer needs the base `latest`".into())?;
         let round = Round { base: self.get_latest_kept_round(), ..self.build_publish_round() };
-        self.add_optimizer(round, optimizer).map(drop)
+        self.add_optimizer(round, optimizer, None).map(drop)
     }
 
     /// Refuses a `no_step` glob that matches no tensor of the current model.

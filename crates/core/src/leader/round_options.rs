@@ -1,17 +1,28 @@
 //! The checks of a round's options that precede the log. Entries of earlier releases that fail them still apply.
 
 use crate::cluster::{ClusterState, MAX_STALENESS, Round};
-use crate::error::{Error, ErrorCode, Result};
+use crate::error::{Error, ErrorCode, Result, check_argument};
 use crate::layout::TensorSpec;
 use crate::protocol::control::{RoundOptions, Schedule};
+use crate::sample::Sample;
 use crate::step::Optimizer;
 use crate::update_kind::UpdateKind;
 
 /// Checks the options of `round open` or `schedule set`. `has_base` covers a schedule's base `latest`.
 pub(super) fn check_new_options(state: &ClusterState, options: &RoundOptions, has_base: bool) -> Result<()> {
     state.check_base(options.base)?;
+    let mut invited_count = state.list_eligible_sites(options).len();
+    if let Some(Sample { site_count, .. }) = options.sample {
+        let min_sites = options.min_sites;
+        check_argument((min_sites as usize..=invited_count).contains(&(site_count as usize)), || {
+            format!(
+                "sample is {site_count}, but must be from min_sites, {min_sites}, to the number of sites, {invited_count}"
+            )
+        })?;
+        invited_count = site_count as usize;
+    }
     if let Some(quorum) = options.quorum {
-        quorum.check_site_count(options.min_sites, state.list_invited_sites(options).len())?;
+        quorum.check_site_count(options.min_sites, invited_count)?;
     }
     options.optimizer.iter().try_for_each(|optimizer| state.check_unstepped_globs(optimizer))?;
     let message = describe_invalid_staleness(options, has_base)

@@ -71,6 +71,7 @@ pub fn build_round_view(state: &ClusterState, round: &Round, reader: &Identity) 
         is_hidden_from_sites: round.is_hidden_from_sites,
         imported_step_count: (round.step.as_ref().and_then(|step| step.imported_state.first()))
             .map_or(0, |sum| sum.step_count),
+        learning_rate_step_count: round.learning_rate_position.step_count,
     };
     if let Some(visible) = get_visible_sites(round, reader) {
         let invited = &round.invited[round.invited.partition_point(|site| site < visible.start())..];

@@ -32,9 +32,10 @@ use crate::layout::Layout;
 use crate::metrics::MetricValues;
 use crate::model::{FrozenTensors, Model};
 use crate::role::OperatorRole;
+use crate::sample::Sample;
 use crate::settings::{ClusterSettings, NodeSpec, SettingValue};
 use crate::statistics::Statistic;
-use crate::step::Optimizer;
+use crate::step::{LearningRateSchedule, Optimizer};
 use crate::sum_name::SumName;
 use crate::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
 
@@ -366,6 +367,12 @@ pub struct RoundOptions {
     pub max_staleness: u32,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quorum: Option<Quorum>,
+    /// Invites only a subset of `sites`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sample: Option<Sample>,
+    /// Changes the learning rate of `optimizer`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub learning_rate_schedule: Option<LearningRateSchedule>,
 }
 
 /// The cutoff comes `grace_ms` after `site_count` sites have an offer that is not dropped, unless it comes earlier.

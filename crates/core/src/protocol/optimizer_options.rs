@@ -6,7 +6,7 @@ use super::control::RoundOptions;
 use crate::constant::Constant;
 use crate::error::{Error, ErrorCode, Result};
 use crate::layout::DEFAULT_UNSTEPPED_GLOBS;
-use crate::step::{Algorithm, GradientBase, Optimizer, OptimizerKind};
+use crate::step::{Algorithm, Decay, DecayKind, GradientBase, LearningRateSchedule, Optimizer, OptimizerKind};
 use crate::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
 
 /// What a user gave on the command line or in Python.
@@ -15,6 +15,11 @@ pub struct OptimizerOptions {
     pub optimizer: Option<OptimizerKind>,
     pub updates: Option<UpdateKind>,
     pub learning_rate: Option<f64>,
+    pub warmup_rounds: Option<u32>,
+    pub decay: Option<DecayKind>,
+    pub decay_rounds: Option<u32>,
+    pub final_learning_rate: Option<f64>,
+    pub first_step: Option<u32>,
     pub momentum: Option<f64>,
     pub beta1: Option<f64>,
     pub beta2: Option<f64>,
@@ -48,7 +53,15 @@ impl OptimizerOptions {
     /// Returns options without sites, times or a base. An option that the chosen optimizer does not use is an error.
     pub fn build_round_options(mut self) -> Result<RoundOptions> {
         let optimizer = self.take_optimizer()?;
+        let learning_rate_schedule = match &optimizer {
+            Some(optimizer) => self.take_learning_rate_schedule(optimizer.learning_rate)?,
+            None => None,
+        };
         let unused_options = [
+            (self.warmup_rounds.is_some() || self.decay.is_some(), "warmup_rounds and decay need an optimizer"),
+            (self.decay_rounds.is_some(), "decay_rounds needs a decay, linear or cosine"),
+            (self.final_learning_rate.is_some(), "final_learning_rate needs a decay, linear or cosine"),
+            (self.first_step.is_some(), "first_step needs warmup_rounds or a decay"),
             (self.learning_rate.is_some(), "learning_rate needs an optimizer"),
             (self.no_step.is_some(), "no_step needs an optimizer"),
             (self.momentum.is_some(), "momentum needs the optimizer sgd or nesterov"),
@@ -58,6 +71,7 @@ impl OptimizerOptions {
             Some((_, message)) => build_option_error(message.into()),
             None => Ok(RoundOptions {
                 optimizer,
+                learning_rate_schedule,
                 is_optimizer_disabled: self.optimizer == Some(OptimizerKind::None),
                 updates: self.updates,
                 is_kind_required: self.updates.is_some(),
@@ -67,6 +81,27 @@ impl OptimizerOptions {
                 ..RoundOptions::default()
             }),
         }
+    }
+
+    fn take_learning_rate_schedule(&mut self, Constant(peak): Constant) -> Result<Option<LearningRateSchedule>> {
+        let decay = self.decay.take().map(|kind| {
+            let Some(round_count @ 1..) = self.decay_rounds.take() else {
+                return build_option_error("a decay needs decay_rounds of at least 1".into());
+            };
+            match take_positive("final_learning_rate", &mut self.final_learning_rate, f64::from(peak) / 10.0)? {
+                Constant(last) if last > peak => build_option_error(format!(
+                    "final_learning_rate is {last}, but must be at most learning_rate, {peak}"
+                )),
+                final_learning_rate => Ok(Decay { kind, round_count, final_learning_rate }),
+            }
+        });
+        let (decay, warmup_round_count) = (decay.transpose()?, self.warmup_rounds.take().unwrap_or(0));
+        Ok((decay.is_some() || warmup_round_count > 0).then(|| LearningRateSchedule {
+            warmup_round_count,
+            decay,
+            first_step: self.first_step.take(),
+            set_after_round: None,
+        }))
     }
 
     fn take_optimizer(&mut self) -> Result<Option<Optimizer>> {

@@ -133,6 +133,9 @@ pub struct RoundView {
     /// The number of Adam steps in the optimizer state that this round imports from an archive.
     #[serde(default)]
     pub imported_step_count: u64,
+    /// How many steps of a learning-rate schedule the result has, including this round's.
+    #[serde(default)]
+    pub learning_rate_step_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,12 +8,14 @@
 //! Invariant: the outputs' names cover every input, so equal keys mean equal bytes here too.
 
 mod arithmetic;
+mod learning_rate;
 mod optimizer;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 pub use arithmetic::StepBuffers;
+pub use learning_rate::{Decay, DecayKind, LearningRatePosition, LearningRateSchedule};
 pub use optimizer::{Algorithm, GradientBase, Optimizer, OptimizerKind};
 use serde::{Deserialize, Serialize};
 

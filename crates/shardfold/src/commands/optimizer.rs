@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use shardfold_core::error::Result;
 use shardfold_core::protocol::control::RoundOptions;
 use shardfold_core::protocol::optimizer_options::OptimizerOptions;
-use shardfold_core::step::OptimizerKind;
+use shardfold_core::step::{DecayKind, OptimizerKind};
 use shardfold_core::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
 
 pub(crate) fn build_variant_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
@@ -37,6 +37,21 @@ pub struct OptimizerArguments {
     /// The step size [default: 1 for sgd, 0.7 for nesterov, 0.01 for adam]
     #[arg(long, value_name = "X")]
     learning_rate: Option<f64>,
+    /// Raise the step size linearly to --learning-rate in this many committed rounds [default: 0]
+    #[arg(long, value_name = "COUNT")]
+    warmup_rounds: Option<u32>,
+    /// After the warm-up, lower the step size to --final-learning-rate in --decay-rounds
+    #[arg(long, value_parser = build_variant_parser::<DecayKind>(&["linear", "cosine"]))]
+    decay: Option<DecayKind>,
+    /// How many committed rounds --decay takes
+    #[arg(long, value_name = "COUNT")]
+    decay_rounds: Option<u32>,
+    /// The step size after --decay [default: a tenth of --learning-rate]
+    #[arg(long, value_name = "X")]
+    final_learning_rate: Option<f64>,
+    /// Start the warm-up and the decay at this step, counted from 0 [default: continue from the base]
+    #[arg(long, value_name = "STEP")]
+    first_step: Option<u32>,
     /// The decay of the velocity of sgd and nesterov [default: 0.9]
     #[arg(long, value_name = "X")]
     momentum: Option<f64>,
@@ -63,6 +78,11 @@ impl OptimizerArguments {
             result_dtype: self.result_dtype,
             max_staleness: self.max_staleness,
             learning_rate: self.learning_rate,
+            warmup_rounds: self.warmup_rounds,
+            decay: self.decay,
+            decay_rounds: self.decay_rounds,
+            final_learning_rate: self.final_learning_rate,
+            first_step: self.first_step,
             momentum: self.momentum,
             beta1: self.beta1,
             beta2: self.beta2,

@@ -10,6 +10,7 @@ use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::metrics::{MetricValue, MetricValues};
 use shardfold_core::protocol::control::{Quorum, RoundChange, RoundOptions, Schedule};
 use shardfold_core::protocol::view::{RoundState, RoundView};
+use shardfold_core::sample::Sample;
 
 use super::optimizer::OptimizerArguments;
 use super::round_text::{format_explanation, format_round, format_round_list, format_schedule};
@@ -83,6 +84,12 @@ pub struct RoundArguments {
     /// The invited sites, such as 1-8,100 [default: every site]
     #[arg(long, value_parser = parse_site_list, value_name = "LIST")]
     sites: Option<SiteList>,
+    /// Invite only this many of the sites, drawn at random for each round
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    sample: Option<u32>,
+    /// Makes --sample repeatable: equal seeds, round numbers and sites give equal samples [default: random]
+    #[arg(long, value_name = "SEED")]
+    sample_seed: Option<u64>,
     /// Refuse offers after this time, counted from the opening [default: 5m, or in a schedule 90% of --every if that
     /// is later; never after the deadline]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
@@ -156,6 +163,17 @@ pub fn resolve_quorum(site_count: Option<u32>, grace: Option<Duration>) -> Resul
     Ok(site_count.map(|site_count| Quorum { site_count, grace_ms: grace.unwrap_or(DEFAULT_GRACE).as_millis() as u64 }))
 }
 
+pub fn resolve_sample(site_count: Option<u32>, seed: Option<u64>) -> Result<Option<Sample>, Error> {
+    if site_count.is_none() && seed.is_some() {
+        return Err(Error::new(
+            ErrorCode::InvalidArgument,
+            "sample_seed needs a sample, the number of sites to invite",
+        ));
+    }
+    // JSON readers that use float64 keep 53 bits.
+    Ok(site_count.map(|site_count| Sample { site_count, seed: seed.unwrap_or_else(|| rand::random::<u64>() >> 11) }))
+}
+
 /// Returns a schedule's interval. With a quorum, rounds run back to back by default.
 pub fn resolve_interval(every: Option<Duration>, has_quorum: bool) -> Result<Duration, Error> {
     let message = "a schedule needs an interval (--every), or a quorum (--quorum) to run rounds back to back";
@@ -167,6 +185,7 @@ impl RoundArguments {
         let (cutoff_ms, deadline_ms) = resolve_round_times(self.cutoff, self.deadline, every);
         Ok(RoundOptions {
             sites: self.sites,
+            sample: resolve_sample(self.sample, self.sample_seed)?,
             cutoff_ms,
             deadline_ms,
             max_overtime_ms: self.max_overtime.map(|overtime| overtime.as_millis() as u64),

@@ -37,6 +37,8 @@ pub fn format_round(view: &RoundView) -> String {
     lines.extend((!view.update_dtype.is_f32()).then(|| format!("  dtype     {}", view.update_dtype)));
     lines.extend((!view.result_dtype.is_f32()).then(|| format!("  result    {}", view.result_dtype)));
     lines.extend(view.optimizer.as_ref().map(|optimizer| format!("  optimizer {optimizer}")));
+    let step_count = view.learning_rate_step_count;
+    lines.extend((step_count > 0).then(|| format!("  steps     {step_count} of the learning-rate schedule")));
     for (label, sites) in [("invited", &view.invited), ("offered", &view.offered), ("accepted", &view.accepted)] {
         lines.extend(has_sites.then(|| format!("  {label:9} {}", format_sites(sites))));
     }
@@ -147,9 +149,10 @@ pub fn format_stragglers(stragglers: &[Straggler]) -> Option<String> {
 pub fn format_schedule(schedule: Option<&Schedule>) -> String {
     let Some(Schedule { every_ms, options, is_base_latest }) = schedule else { return "Schedule: none".to_owned() };
     format!(
-        "Schedule: every {}, sites {}, cutoff {}{}, deadline {}, overtime {}, at least {} sites, {}{}{}{}{}",
+        "Schedule: every {}, sites {}{}, cutoff {}{}, deadline {}, overtime {}, at least {} sites, {}{}{}{}{}{}",
         format_millis(*every_ms),
         options.sites.as_deref().map_or_else(|| "all".to_owned(), format_sites),
+        options.sample.map(|sample| format!(" (a sample of {})", sample.site_count)).unwrap_or_default(),
         format_millis(options.cutoff_ms),
         options
             .quorum
@@ -163,5 +166,6 @@ pub fn format_schedule(schedule: Option<&Schedule>) -> String {
         if options.result_dtype.is_f32() { String::new() } else { format!(", results in {}", options.result_dtype) },
         if *is_base_latest { ", based on the latest committed round" } else { "" },
         options.optimizer.as_ref().map(|optimizer| format!("; optimizer {optimizer}")).unwrap_or_default(),
+        options.learning_rate_schedule.map(|rates| format!(", with {rates}")).unwrap_or_default(),
     )
 }

@@ -17,9 +17,10 @@ use crate::model::Model;
 use crate::protocol::archive::{ArchiveChange, ArchiveDestination};
 use crate::protocol::control::{Invitation, NewSite, RoundChange, RoundOptions, RoundSelector, Schedule};
 use crate::protocol::download::DownloadReport;
+use crate::sample::Sample;
 use crate::settings::ReadAccess;
 use crate::statistics::{Statistic, UpdateStatistics};
-use crate::step::{Algorithm, Optimizer};
+use crate::step::{Algorithm, Decay, DecayKind, LearningRateSchedule, Optimizer};
 use crate::update_kind::{UpdateDtype, UpdateKind};
 
 const SITE_COUNT: u64 = 3;
@@ -76,6 +77,20 @@ impl Generator {
             quorum: self.choose_option(1000).map(|grace_ms| crate::protocol::control::Quorum {
                 site_count: self.choose_number(1) as u32,
                 grace_ms,
+            }),
+            sample: self
+                .choose_option(2)
+                .filter(|_| self.0.random())
+                .map(|count| Sample { site_count: count as u32, seed: count }),
+            learning_rate_schedule: self.choose_option(2).map(|count| LearningRateSchedule {
+                warmup_round_count: count as u32,
+                decay: self.choose_option(2).map(|count| Decay {
+                    kind: DecayKind::Cosine,
+                    round_count: count as u32,
+                    final_learning_rate: self.choose_constant(),
+                }),
+                first_step: self.choose_option(0).map(|step| step as u32),
+                set_after_round: None,
             }),
             ..Default::default()
         }
