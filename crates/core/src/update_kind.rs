@@ -22,6 +22,9 @@ impl fmt::Display for UpdateKind {
 }
 
 /// What a round's result is rounded to for its readers. `TensorSpec::is_narrowable` selects the tensors.
+///
+/// `BF16` halves downloads, as a narrow `UpdateDtype` shrinks uploads. Both are off because they round: turn them on if
+/// transfers limit the period. See journal/narrow-results.md and journal/narrow-updates.md.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ResultDtype {

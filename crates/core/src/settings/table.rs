@@ -86,14 +86,16 @@ define_settings! {
     MaxNorm(BASELINE) => max_norm: Option<Constant> = None,
     /// An offer with a larger absolute value is refused.
     MaxMagnitude(BASELINE) => max_magnitude: Option<Constant> = None,
-    /// An offer without a content proof is refused, and no pass is rebased.
+    /// An offer without a content proof is refused, and no pass is rebased. It is off because aggregators then hash every
+    /// upload: turn it on if a site may send other bytes than it offered. See journal/upload-hashing.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     IsContentProofRequired(V6) => is_content_proof_required: bool = false,
     /// An update whose norm exceeds the median by more than this factor is refused, from feature version 7.
     MaxNormRatio(V7) => max_norm_ratio: Option<Constant> = Some(Constant(100.0)),
     /// In how many failure domains a kept round is stored, if the cluster has that many and their disks have space.
     Copies(V7) => copies: usize = MAX_COPY_COUNT,
-    /// Which results a site may download.
+    /// Which results a site may download. `Contributors` keeps the model from sites that do not train it. It is off because
+    /// sites of 0.6.0 may read any round: turn it on if not every enrolled site may. See journal/access-rules.md.
     ReadAccess(V7) => read_access: ReadAccess = ReadAccess::All,
 }
 
