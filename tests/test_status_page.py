@@ -1,6 +1,5 @@
 """The coordinator's monitoring endpoint: the status page in a real browser, metrics and the health check."""
 
-import json
 import re
 import shutil
 import signal
@@ -14,7 +13,7 @@ from playwright.sync_api import Page, expect, sync_playwright
 
 from tests.support.cluster import Cluster
 from tests.support.command import DEFAULT_TIMEOUT_SECONDS, wait_until
-from tests.support.monitor import fetch_metrics, fetch_url, get_monitor_url
+from tests.support.monitor import fetch_metrics, fetch_page_data, fetch_url, get_monitor_url
 from tests.support.workload import Workload
 
 MARKUP = '<img src=x onerror="window.isInjected=true">'
@@ -244,10 +243,6 @@ def test_past_rounds_fit_a_phone_and_name_their_sites(start_cluster, tmp_path, p
     assert page.locator("section").evaluate_all("all => all.every(one => one.scrollWidth <= one.clientWidth)")
 
 
-def fetch_page_data(cluster: Cluster, node: str) -> dict:
-    return json.loads(fetch_url(f"{get_monitor_url(cluster, node)}/status.json")[1])
-
-
 @pytest.mark.parametrize("slow_sites", [[3], [1, 3, 4, 6]], ids=["one", "most"])
 def test_estimated_end_follows_the_slow_sites(start_cluster, tmp_path, slow_sites):
     workload = Workload(tmp_path / "updates", range(1, 7), element_count=250_000)
@@ -376,3 +371,26 @@ def test_page_fits_every_width(start_cluster, tmp_path, page):
             overflowing_widths.append(width)
     page.unroute_all(behavior="wait")
     assert overflowing_widths == []
+
+
+def test_late_offer_keeps_the_first_refusal_on_every_page(cluster, workload):
+    cluster.run_command("site", "set", 4, max_weight=1).expect_success()
+    round_number = cluster.open_round()
+    workload.start_submit(cluster, 4, round_number, weight=2).wait_for_exit().expect_error(3)
+    submits = workload.start_submits(cluster, round_number, [1, 2])
+    cluster.wait_for_offers(round_number, submits)
+    cluster.run_command("round", "cutoff", round_number).expect_success()
+    workload.check_commit(cluster, round_number, submits)
+    fetch_page_data(cluster, "coordinator-0")
+
+    for site in [4, 3]:
+        result = workload.start_submit(cluster, site, round_number, weight=1).wait_for_exit()
+        result.expect_error(3, "after the cutoff")
+    expected = {"late": "3", "weight_limit": "4"}
+    assert {it["reason"]: str(it["site"]) for it in cluster.show_round(round_number)["refused"]} == expected
+    for node in cluster.list_nodes("coordinator"):
+        wait_until(
+            lambda node=node: fetch_page_data(cluster, node)["rounds"][0]["excluded"],
+            f"the refusals on {node}",
+            lambda excluded: {it["reason"]: it["sites"] for it in excluded} == expected,
+        )

@@ -1,6 +1,6 @@
 """What calls return. Times are Unix milliseconds."""
 
-from typing import Any, Literal, TypedDict
+from typing import Any, Literal, NotRequired, TypedDict
 
 RoundState = Literal["open", "closed", "committed", "aborted"]
 RoundKind = Literal["average", "publish"]
@@ -135,12 +135,29 @@ class Straggler(TypedDict):
     lag_ms: int
 
 
+class PeriodParts(TypedDict):
+    download_ms: int
+    training_ms: int
+    hashing_ms: int
+    upload_ms: int
+
+
+class Period(TypedDict):
+    period_ms: int
+    before_opening_ms: int
+    site_count: int
+    mean: PeriodParts
+    last_site: int
+    last: PeriodParts
+
+
 class Explanation(TypedDict):
     round: int
     state: RoundState
     elapsed_ms: int
     findings: list[str]
     last_offer_site: int | None
+    period: Period | None
     stragglers: list[Straggler]
     aggregators: list[Any]
     received_bytes: int
@@ -162,6 +179,8 @@ class SiteInfo(TypedDict):
     is_revoked: bool
     has_open_invitation: bool
     consecutive_drop_count: int
+    version: str | None
+    last_contact_at_ms: int | None
 
 
 class NodeStatus(TypedDict):
@@ -213,6 +232,7 @@ class Inclusion(TypedDict):
     result_digest: str | None
     vector: dict[str, Any]
     model_digest: str
+    update_dtype: NotRequired[str]
 
 
 class SignedReceipt(TypedDict):

@@ -335,6 +335,7 @@ def test_views_declare_the_keys_that_calls_return(cluster, operator):
         (views.RoundView, operator.get_round(round)),
         (views.RoundSummary, operator.list_rounds()[0]),
         (views.Explanation, operator.explain_round(round)),
+        (views.Period, operator.explain_round(round)["period"]),
         (views.Verification, operator.verify_round(round, updates)),
         (views.ClusterStatus, operator.get_status()),
         (views.NodeStatus, operator.list_nodes()[0]),

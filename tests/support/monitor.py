@@ -1,5 +1,6 @@
 """The monitoring endpoint of a node."""
 
+import json
 import tomllib
 import urllib.error
 import urllib.request
@@ -27,3 +28,7 @@ def fetch_metrics(cluster: Cluster, node: str) -> dict[str, float]:
     text = fetch_url(f"{get_monitor_url(cluster, node)}/metrics")[1]
     samples = (line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
     return {name: float(value) for name, value in samples}
+
+
+def fetch_page_data(cluster: Cluster, node: str) -> dict:
+    return json.loads(fetch_url(f"{get_monitor_url(cluster, node)}/status.json")[1])

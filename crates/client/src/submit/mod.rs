@@ -177,7 +177,9 @@ impl Client {
         let prepared =
             client.prepare_source(source, options.weight, check.comparison.clone(), &options.progress).await?;
         client.finish_training_check(check, &prepared, options).await?;
-        let receipt = session::run_session(self, round, &prepared, options, leader_wait).await?;
+        let hashing_time = if has_offered { Duration::ZERO } else { started_at.elapsed() - leader_wait };
+        let delays = session::OfferDelays { leader_wait, hashing_time };
+        let receipt = session::run_session(self, round, &prepared, options, delays).await?;
         Ok(Receipt { bytes_sent: resumed_bytes + receipt.bytes_sent, ..receipt })
     }
 
@@ -221,7 +223,7 @@ impl Client {
         update: &PreparedUpdate,
         options: &SubmitOptions,
     ) -> Result<Receipt> {
-        session::run_session(self, round, update, options, Duration::ZERO).await
+        session::run_session(self, round, update, options, session::OfferDelays::default()).await
     }
 
     /// Fails, before the update is read, if the round can no longer admit it. Returns whether the site has offered.

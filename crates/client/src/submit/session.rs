@@ -54,8 +54,16 @@ pub(super) struct Session {
     /// The leader's last view, with the targets of all ranks.
     last_view: Mutex<Option<SiteView>>,
     bytes_sent: AtomicU64,
+    hashing_time: Duration,
     /// Has one more reference for each reply that waits for the site's own storage or rate limit.
     local_waits: Arc<()>,
+}
+
+/// What has preceded the offer.
+#[derive(Default)]
+pub(super) struct OfferDelays {
+    pub leader_wait: Duration,
+    pub hashing_time: Duration,
 }
 
 struct Target {
@@ -70,7 +78,7 @@ pub(super) async fn run_session(
     round: RoundId,
     update: &PreparedUpdate,
     options: &SubmitOptions,
-    leader_wait: Duration,
+    OfferDelays { leader_wait, hashing_time }: OfferDelays,
 ) -> Result<Receipt> {
     options.progress.set_total_bytes(count_update_bytes(&update.geometry));
     let session = Arc::new(Session {
@@ -87,6 +95,7 @@ pub(super) async fn run_session(
         blocking_reads: BlockingReads::default(),
         last_view: Mutex::default(),
         bytes_sent: AtomicU64::new(0),
+        hashing_time,
         local_waits: Arc::default(),
     });
     let first_view = session.send_offer(leader_wait).await?;
@@ -310,6 +319,7 @@ impl Session {
         let wire_bytes = (update_bytes as f64 * wire_fraction) as u64;
         let min_upload_ms = self.limiter.get_rate().map_or(0, |rate| wire_bytes * 1000 / rate);
         let mut report = SiteReport { bytes_sent: self.get_bytes_sent(), min_upload_ms, ..SiteReport::default() };
+        report.hashing_ms = self.hashing_time.as_millis() as u64;
         report.is_ready_to_send = Arc::strong_count(&self.local_waits) == 1;
         report.pending_read_ms = self.blocking_reads.find_pending_ms().unwrap_or(0);
         // All connections share the queue of the site's uplink. A target that has not answered yet has no measurement.

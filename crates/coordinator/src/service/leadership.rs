@@ -160,6 +160,12 @@ impl Leadership {
         self.update_decisions(|decisions, _, now_ms| decisions.leader.record_decided_change(now_ms)).await;
     }
 
+    pub fn record_site_release(&self, site: &Identity, release: &str) {
+        self.update_decisions_now(|decisions, state, now_ms| {
+            decisions.leader.record_site_release(state, now_ms, site, release)
+        });
+    }
+
     /// Logs the announcement of `round`, whose opening a write quorum has stored. `None` asks for another attempt.
     pub async fn announce_round(&self, round: RoundId) -> Option<()> {
         let command = self.update_decisions(|decisions, _, _| decisions.leader.plan_announcement(round)).await?;

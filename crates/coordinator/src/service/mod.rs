@@ -89,6 +89,10 @@ impl Service {
         *self.raft_node.write() = raft_node;
     }
 
+    fn get_leadership(&self) -> Option<Arc<Leadership>> {
+        self.leadership.read().clone()
+    }
+
     pub fn is_leading(&self) -> bool {
         self.leadership.read().is_some()
     }
@@ -171,8 +175,7 @@ impl Service {
                 return result.map_or_else(Response::Error, |()| Response::Done);
             }
         }
-        let leadership = self.leadership.read().clone();
-        let Some(leadership) = leadership else {
+        let Some(leadership) = self.get_leadership() else {
             return self.handle_without_leadership(identity, request, attempt).await;
         };
         let response = self.handle_as_leader(&leadership, identity, request, attempt, poll_ms).await;

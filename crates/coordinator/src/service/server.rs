@@ -119,6 +119,8 @@ async fn serve_requests(
     let identity = connection.get_peer_identity().cloned();
     let (mut reader, mut writer) = connection.split();
     let mut relay_client = None;
+    // Its release is recorded once for each connection, because that takes the leader's lock.
+    let mut unrecorded_site = identity.as_ref().filter(|identity| matches!(identity, Identity::Site { .. }));
     let mut poll_ms = LONG_POLL_MS;
     let (mut sent_after_ms, mut is_repetition) = (accepted_at_ms, false);
     loop {
@@ -134,6 +136,13 @@ async fn serve_requests(
                 let (tag, request) = request.split_tag();
                 let attempt = Attempt { tag, sent_after_ms, is_repetition };
                 service.metrics.requests.inc();
+                if let Some(site) = unrecorded_site
+                    && let Some(hello) = reader.get_peer_hello()
+                    && let Some(leadership) = service.get_leadership()
+                {
+                    leadership.record_site_release(site, &hello.release);
+                    unrecorded_site = None;
+                }
                 match check_hello(service, identity.as_ref(), &reader) {
                     Ok(()) => {
                         service

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Observations;
 use super::Resumption;
 use super::TimelineCommand;
 use crate::chain::Offer;
@@ -115,6 +116,8 @@ pub enum Command {
         change: AccessChange,
     },
     RecordCertificate(CertificateRecord),
+    /// Adds to the stored ones.
+    RecordObservations(Observations),
     /// Precedes the first manifest that gives `reader` the keys of `rounds`.
     RecordReader {
         rounds: Vec<RoundId>,

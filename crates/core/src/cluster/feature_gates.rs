@@ -37,6 +37,7 @@ impl Command {
                 FeatureVersion::V7
             }
             Self::AnnounceRound { .. } | Self::AttachMetrics { .. } | Self::RecordReader { .. } => FeatureVersion::V7,
+            Self::RecordObservations(_) => FeatureVersion::V7,
             Self::ChangeSettings(values) => {
                 values.iter().map(SettingValue::get_feature_version).fold(FeatureVersion::V7, Ord::max)
             }

@@ -312,6 +312,7 @@ impl ClusterState {
         };
         let (now_ms, ready_at_ms) = (self.applied_at_ms, self.applied_at_ms.saturating_sub(waited_ms));
         let has_version_5 = self.has_feature_version(FeatureVersion::V5);
+        let has_version_7 = self.has_feature_version(FeatureVersion::V7);
         let update_dtype = self.has_feature_version(FeatureVersion::V7).then_some(offer.update_dtype);
         let offer = Offer { update_dtype: update_dtype.unwrap_or_default(), ..offer };
         let offer = Offer { has_statistics_from_base: offer.has_statistics_from_base && has_version_5, ..offer };
@@ -329,6 +330,9 @@ impl ClusterState {
                 round.withdraw_site(site, round.build_late_error(site));
             }
             let is_new = !round.members.contains_key(&site);
+            if has_version_7 {
+                round.check_late_repetition(site, offer)?;
+            }
             round.add_offer(version, site, offer, base, limits)?;
             if has_version_5 && !is_new {
                 round.check_repeated_declaration(site, offer.updates, base)?;

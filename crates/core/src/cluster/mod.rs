@@ -25,6 +25,7 @@ mod model_repair;
 mod models;
 mod nodes;
 mod norm_ratio;
+mod observations;
 mod position_reports;
 mod quorum;
 mod read_access;
@@ -58,6 +59,7 @@ pub use history::{History, HistoryStore, MemoryHistory};
 pub use lineage::Lineage;
 use models::Models;
 pub use nodes::{Node, Registration, Shard};
+pub use observations::{Observations, RoundMeasurements, SiteActivity};
 pub use position_reports::PositionReports;
 pub use recovery::{Configuration, Recovery, collect_spared_rounds};
 #[cfg(test)]
@@ -171,6 +173,8 @@ pub struct ClusterState {
     readers: readers::Readers,
     #[serde(default, skip_serializing_if = "metrics::Evaluations::is_empty")]
     evaluations: metrics::Evaluations,
+    #[serde(default, skip_serializing_if = "Observations::is_empty")]
+    pub(crate) observations: Observations,
 }
 
 impl Default for ClusterState {
@@ -215,6 +219,7 @@ impl Default for ClusterState {
             may_keep_all_rounds: false,
             readers: Default::default(),
             evaluations: Default::default(),
+            observations: Observations::default(),
         }
     }
 }
@@ -289,6 +294,7 @@ impl ClusterState {
             Command::RaiseFeatureVersion(raised) => self.raise_feature_version(raised)?,
             Command::RepairModels(names) => self.repair_models(names),
             Command::MoveSlices(moves) => self.move_slices(moves),
+            Command::RecordObservations(observations) => self.record_observations(observations),
             Command::RecordReader { rounds, reader } => self.record_reader(&rounds, &reader),
             Command::AttachMetrics { round, metrics } => self.attach_metrics(round, metrics.into_iter().collect())?,
             Command::AnnounceRound { round } => self.announce_round(round)?,

@@ -67,7 +67,7 @@ pub struct Round {
     pub members: Members,
     /// The sites whose `Member` changed, in log order. It is emptied when the round ends.
     pub member_changes: Vec<(Version, SiteId)>,
-    /// The last refusal of each site that is dropped or is not a member.
+    /// The last refusal of each site that is dropped or is not a member. An offer after the cutoff replaces none.
     pub refusals: BTreeMap<SiteId, Error>,
     /// The invited sites that declined, were revoked, or were late while the round was open.
     pub withdrawn_count: u32,
@@ -277,6 +277,12 @@ impl Round {
         self.refusals
             .get(&site)
             .is_some_and(|error| matches!(error.code, ErrorCode::Declined | ErrorCode::Unauthorized | ErrorCode::Late))
+    }
+
+    /// Refuses a late offer of a site that could have corrected its refusal, and leaves that refusal in the record.
+    pub(super) fn check_late_repetition(&self, site: SiteId, offer: Offer) -> Result<()> {
+        let is_correctable = self.refusals.contains_key(&site) && self.get_settled_reply(site, offer).is_none();
+        if is_correctable && self.state != RoundState::Open { Err(self.build_late_error(site)) } else { Ok(()) }
     }
 
     pub(super) fn add_offer(

@@ -153,6 +153,7 @@ impl Timelines {
             | Command::ChangeArchive { change: ArchiveChange::Record(_), .. }
             | Command::RecordCertificate(_)
             | Command::RecordReader { .. }
+            | Command::RecordObservations(_)
             | Command::EvictRounds { .. } => {}
             Command::OpenRound { .. }
             | Command::OpenPublish { .. }

@@ -3,10 +3,11 @@
 use super::Leader;
 use super::copies::iterate_digests;
 use super::live::LiveState;
-use crate::cluster::{ClusterState, Round};
+use super::period::measure_period;
+use crate::cluster::{ClusterState, Round, RoundMeasurements};
 use crate::ids::{NodeName, SiteId, UnixMillis};
 use crate::protocol::report::TimeBreakdown;
-use crate::protocol::view::{Explanation, QuorumView, RoundState};
+use crate::protocol::view::{Explanation, Period, PeriodParts, QuorumView, RoundState};
 
 /// The most sites or aggregators in one list.
 pub(super) const LISTED_COUNT: usize = 10;
@@ -94,57 +95,84 @@ pub(super) fn list_logged_findings(round: &Round) -> Vec<String> {
     findings
 }
 
-fn build_unmeasured_explanation(round: &Round, now_ms: UnixMillis) -> Explanation {
+fn describe_period(period: &Period) -> [String; 2] {
+    let describe_parts = |parts: PeriodParts| {
+        let [download, training, hashing, upload] =
+            [parts.download_ms, parts.training_ms, parts.hashing_ms, parts.upload_ms].map(format_seconds);
+        format!("download {download}, training {training}, hashing {hashing}, upload {upload}")
+    };
+    let [duration, before_opening] = [period.period_ms, period.before_opening_ms].map(format_seconds);
+    let (count, mean, last) = (period.site_count, describe_parts(period.mean), describe_parts(period.last));
+    [
+        format!(
+            "The period took {duration}, {before_opening} of it before the opening. Mean of {count} sites: {mean}."
+        ),
+        format!("Site {} offered last of them: {last}.", period.last_site),
+    ]
+}
+
+fn build_explanation(round: &Round, measurements: Option<&RoundMeasurements>, now_ms: UnixMillis) -> Explanation {
+    let RoundMeasurements {
+        findings, period, stragglers, aggregators, received_bytes, resent_bytes, masked_bytes, ..
+    } = measurements.cloned().unwrap_or_default();
     Explanation {
         round: round.shape.round,
         state: round.state,
         elapsed_ms: round.ended_at_ms.unwrap_or(now_ms).saturating_sub(round.opened_at_ms),
-        findings: list_logged_findings(round),
+        findings: [list_logged_findings(round), period.iter().flat_map(describe_period).collect(), findings].concat(),
         last_offer_site: find_last_offer(round),
-        stragglers: Vec::new(),
-        aggregators: Vec::new(),
-        received_bytes: 0,
-        resent_bytes: 0,
-        masked_bytes: 0,
+        period,
+        stragglers,
+        aggregators,
+        received_bytes,
+        resent_bytes,
+        masked_bytes,
     }
 }
 
 /// Returns the explanation that every coordinator can give.
 pub fn build_logged_explanation(state: &ClusterState, round: &Round) -> Explanation {
-    build_unmeasured_explanation(round, state.applied_at_ms)
+    build_explanation(round, state.observations.find_measurements(round), state.applied_at_ms)
 }
 
 impl Leader {
-    pub(super) fn explain_round(&self, round: &Round) -> Explanation {
-        self.explanations.get(&round.shape.round).cloned().unwrap_or_else(|| self.build_explanation(round))
+    pub(super) fn explain_round(&self, state: &ClusterState, round: &Round) -> Explanation {
+        let live = self.live.as_ref().filter(|live| live.round == round.shape.round);
+        let current = live.map(|live| self.measure_round(state, live, round));
+        let measurements = (current.as_ref())
+            .or_else(|| self.observations.local.find_measurements(round))
+            .or_else(|| state.observations.find_measurements(round));
+        let mut explanation = build_explanation(round, measurements, self.clock.get_wall_time());
+        explanation.findings.extend(measurements.is_none().then(|| "No measurements of the round are kept.".into()));
+        explanation
     }
 
-    pub(super) fn build_explanation(&self, round: &Round) -> Explanation {
-        let mut explanation = build_unmeasured_explanation(round, self.clock.get_wall_time());
-        let Some(live) = self.live.as_ref().filter(|live| live.round == round.shape.round) else {
-            explanation.findings.push("This leader has no measurements of the round.".into());
-            return explanation;
+    pub(super) fn measure_round(&self, state: &ClusterState, live: &LiveState, round: &Round) -> RoundMeasurements {
+        let mut measured = RoundMeasurements {
+            ended_at_ms: round.ended_at_ms,
+            period: measure_period(state, round, &live.site_times),
+            stragglers: live.sites.list_stragglers(LISTED_COUNT),
+            ..Default::default()
         };
         for (_, aggregator) in self.aggregators.iterate_entries() {
             if let Some(progress) = &aggregator.progress {
-                explanation.aggregators.push((aggregator.spec.name.clone(), progress.times));
-                explanation.received_bytes += progress.received_bytes;
-                explanation.resent_bytes += progress.resent_bytes;
-                explanation.masked_bytes += progress.masked_bytes;
+                measured.aggregators.push((aggregator.spec.name.clone(), progress.times));
+                measured.received_bytes += progress.received_bytes;
+                measured.resent_bytes += progress.resent_bytes;
+                measured.masked_bytes += progress.masked_bytes;
             }
         }
-        explanation.aggregators.sort_by_key(|(_, times)| std::cmp::Reverse(times.get_busy_ms()));
-        explanation.aggregators.truncate(LISTED_COUNT);
-        explanation.stragglers = live.sites.list_stragglers(LISTED_COUNT);
+        measured.aggregators.sort_by_key(|(_, times)| std::cmp::Reverse(times.get_busy_ms()));
+        measured.aggregators.truncate(LISTED_COUNT);
 
-        let findings = &mut explanation.findings;
+        let findings = &mut measured.findings;
         if round.is_live() {
             findings.extend(self.list_current_waits(live, round));
         }
-        findings.extend(explanation.stragglers.first().map(|straggler| {
+        findings.extend(measured.stragglers.first().map(|straggler| {
             format!("Site {} delayed the round longest: {}.", straggler.site, format_seconds(straggler.lag_ms))
         }));
-        findings.extend(explanation.aggregators.first().map(describe_times));
+        findings.extend(measured.aggregators.first().map(describe_times));
         let mut slow: Vec<_> = self.aggregators.iterate_entries().filter(|(_, entry)| entry.speed < 1.0).collect();
         slow.sort_by(|(_, left), (_, right)| left.speed.total_cmp(&right.speed));
         findings.extend(slow.iter().take(LISTED_COUNT).map(|(_, aggregator)| {
@@ -158,7 +186,7 @@ impl Leader {
         if live.invalidation_count > 0 {
             findings.push(format!("{} offers invalidated speculative passes.", live.invalidation_count));
         }
-        explanation
+        measured
     }
 
     pub(super) fn list_current_waits(&self, live: &LiveState, round: &Round) -> Vec<String> {

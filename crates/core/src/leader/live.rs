@@ -6,6 +6,7 @@ use super::Topic;
 use super::aggregators::{AggregatorIndex, Aggregators, SumCopy};
 use super::clock::Clock;
 use super::copies::iterate_digests;
+use super::period::SiteTimes;
 use super::site_monitor::SiteMonitor;
 use super::step::load_step_inputs;
 use super::targets::{Admission, update_site_ranges};
@@ -33,6 +34,7 @@ pub(super) struct LiveState {
     pub is_inherited: bool,
     pub geometry: Geometry,
     pub sites: SiteMonitor,
+    pub site_times: BTreeMap<SiteId, SiteTimes>,
     pub runnable_group_count: u32,
     pub deadline_at_ms: UnixMillis,
     /// The members that are neither accepted nor dropped, in ID order.
@@ -71,6 +73,7 @@ impl LiveState {
             is_inherited,
             geometry: state.build_geometry(round),
             sites: SiteMonitor::new(round, now),
+            site_times: BTreeMap::new(),
             // A new leader does not know what its predecessor allowed, and must not discard running passes.
             runnable_group_count: if is_inherited && !round.members.is_empty() {
                 round.shape.groups.len() as u32

@@ -19,8 +19,10 @@ mod downloads;
 mod explain;
 mod live;
 mod norms;
+mod observations;
 mod outages;
 mod outliers;
+mod period;
 mod placement;
 mod progress;
 mod publisher;
@@ -61,13 +63,13 @@ pub use site_monitor::compute_site_poll_ms;
 pub use status::build_leaderless_status;
 pub use views::build_round_view;
 
-use crate::cluster::{ClusterState, Command, MAX_HISTORY_ROUND_COUNT, Round};
+use crate::cluster::{ClusterState, Command, Round};
 use crate::identity::Identity;
 use crate::ids::{NodeName, RoundId, SiteId, UnixMillis, Version};
 use crate::protocol::control::{Response, RoundChange};
 use crate::protocol::hello::Hello;
 use crate::protocol::records::Inclusion;
-use crate::protocol::view::{Explanation, NodeState, RoundState};
+use crate::protocol::view::{NodeState, RoundState};
 
 /// The longest time between two calls of `Leader::handle_tick`.
 pub const TICK_INTERVAL_MS: u64 = 20;
@@ -125,6 +127,7 @@ pub enum ProposalId {
     RaiseFeatureVersion,
     RepairModels,
     Evict,
+    Observe,
 }
 
 #[derive(Debug, Default)]
@@ -163,7 +166,7 @@ pub struct Leader {
     cold: ColdMonitor,
     reader_pins: ReaderPins,
     download_order: DownloadOrder,
-    explanations: BTreeMap<RoundId, Explanation>,
+    observations: observations::ObservationLog,
     coordinator_states: BTreeMap<NodeName, NodeState>,
     node_hellos: BTreeMap<NodeName, Hello>,
     proposals_in_flight: BTreeSet<ProposalId>,
@@ -197,7 +200,7 @@ impl Leader {
             cold: ColdMonitor::default(),
             reader_pins: ReaderPins::new(state),
             download_order: DownloadOrder::default(),
-            explanations: BTreeMap::new(),
+            observations: Default::default(),
             coordinator_states: BTreeMap::new(),
             node_hellos: BTreeMap::new(),
             proposals_in_flight: BTreeSet::new(),
@@ -255,6 +258,7 @@ impl Leader {
             self.propose_expiry(state);
             self.propose_eviction(state);
             self.propose_scheduled_round(state);
+            self.propose_observations(state);
         }
         self.changed_topics.extend(self.aggregators.publish_assignments());
         let changed_topics = std::mem::take(&mut self.changed_topics).into_iter().collect();
@@ -342,11 +346,11 @@ impl Leader {
     }
 
     fn finish_round(&mut self, state: &ClusterState) {
-        if let Some(round) = self.live.as_ref().and_then(|live| state.get_round(live.round).ok()) {
-            self.explanations.insert(round.shape.round, self.build_explanation(round));
-            if self.explanations.len() > MAX_HISTORY_ROUND_COUNT {
-                self.explanations.pop_first();
-            }
+        if let Some(live) = &self.live
+            && let Ok(round) = state.get_round(live.round)
+        {
+            let measurements = self.measure_round(state, live, round);
+            self.observations.local.add_round(live.round, measurements.into());
             self.changed_topics.extend(round.invited.iter().copied().map(Topic::Site));
         }
         self.placement_timers = PlacementTimers::default();

@@ -3,10 +3,11 @@
 use super::access::{handle_certificate_report, propose_change};
 use super::announcement::{build_announcement_error, find_withheld_round};
 use super::authorization::{authorize_request, get_participant, is_known};
+use super::period::SiteTimes;
 use super::records::{HistoryPage, build_inclusion};
 use super::round_options::check_new_options;
 use super::step::build_step_abort;
-use super::views::{build_round_view, list_sites};
+use super::views::build_round_view;
 use super::{Leader, Step, Topic};
 use crate::cluster::{ClusterState, Command, Outcome, Round};
 use crate::digest::Digest;
@@ -209,6 +210,14 @@ impl Leader {
     ) -> Result<Step> {
         let respond = Step::Respond;
         let propose = Step::Propose;
+        if let Identity::Site { site, .. } = *identity {
+            let now_ms = self.clock.get_wall_time();
+            let activity = self.observations.record_contact(state, site, now_ms);
+            if matches!(request, Request::ReleaseDownload { report: Some(report), .. } if report.received_fraction > 0.0)
+            {
+                activity.downloaded_at_ms = now_ms;
+            }
+        }
         if let Some(round) = find_withheld_round(state, request) {
             return Ok(wait_or_respond(may_wait, Topic::Rounds, || Response::Error(build_announcement_error(round))));
         }
@@ -349,7 +358,7 @@ impl Leader {
                 propose(Command::AttachMetrics { round: *round, metrics: metrics.clone().into_iter().collect() })
             }
             Request::ExplainRound { round } => {
-                respond(Response::Explanation(self.explain_round(&*state.load_round(*round)?)))
+                respond(Response::Explanation(self.explain_round(state, &*state.load_round(*round)?)))
             }
             Request::SetSchedule(schedule) => {
                 if let Some(schedule) = schedule {
@@ -366,7 +375,7 @@ impl Leader {
             Request::AddSites(sites) => propose(Command::AddSites(sites.clone())),
             &Request::SetMaxWeight { site, max_weight } => propose(Command::SetMaxWeight { site, max_weight }),
             &Request::RevokeSite { site } => propose(Command::RevokeSite { site }),
-            Request::ListSites => respond(Response::Sites(list_sites(state, self.clock.get_wall_time()))),
+            Request::ListSites => respond(Response::Sites(self.list_sites(state))),
             Request::AddNode(spec) => propose(Command::AddNode(spec.clone())),
             Request::DrainNode { node } => {
                 state.check_failure_domains(Some(node))?;
@@ -433,6 +442,13 @@ impl Leader {
         }
         let round = &*state.load_round(id)?;
         let site = get_participant(round, identity)?;
+        if let Some(live) = self.live.as_mut().filter(|live| live.round == id && round.members.contains_key(&site)) {
+            live.site_times.entry(site).or_insert_with(|| SiteTimes {
+                downloaded_at_ms: self.observations.find_activity(state, site).map_or(0, |it| it.downloaded_at_ms),
+                hashing_ms: report.hashing_ms,
+                offered_at_ms: round.get_offer_time(site),
+            });
+        }
         if let Some(live) = self.live.as_mut().filter(|_| round.get_site_outcome(site) == SiteOutcome::Uploading) {
             if !may_wait {
                 self.download_order.record_upload(site, id, report.bytes_sent, self.clock.get_now());

@@ -12,7 +12,7 @@ use crate::download::object::{ResultSecrets, Secret};
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
-use crate::ids::{RoundId, SiteId, SliceIndex, UnixMillis};
+use crate::ids::{RoundId, SiteId, SliceIndex};
 use crate::model::Model;
 use crate::protocol::control::MAX_PAGE_LENGTH;
 use crate::protocol::view::{
@@ -99,18 +99,6 @@ pub(super) fn list_rounds(state: &ClusterState, before: RoundId) -> Vec<RoundSum
     newest.into_iter().rev().filter_map(|id| state.load_summary(RoundId(id))).collect()
 }
 
-pub(super) fn list_sites(state: &ClusterState, now_ms: UnixMillis) -> Vec<SiteInfo> {
-    let describe_site = |(&id, site): (&SiteId, &crate::cluster::Site)| SiteInfo {
-        site: id,
-        name: site.name.clone(),
-        max_weight: site.max_weight,
-        is_revoked: site.is_revoked,
-        has_open_invitation: site.has_open_invitation(now_ms),
-        consecutive_drop_count: site.consecutive_drop_count,
-    };
-    state.sites.iter().map(describe_site).collect()
-}
-
 /// Returns the sum of `manifest` that `version` selects.
 fn select_result(manifest: &Acceptance, version: Option<ResultVersion>) -> &Acceptance {
     let unrounded = manifest.state.iter().find(|sum| sum.name.kind == SumKind::Unrounded);
@@ -131,6 +119,23 @@ fn check_rounding_support(round: &Round, reader: &Identity) -> Result<()> {
 }
 
 impl Leader {
+    pub(super) fn list_sites(&self, state: &ClusterState) -> Vec<SiteInfo> {
+        let describe_site = |(&id, site): (&SiteId, &crate::cluster::Site)| {
+            let activity = self.observations.find_activity(state, id);
+            SiteInfo {
+                site: id,
+                name: site.name.clone(),
+                max_weight: site.max_weight,
+                is_revoked: site.is_revoked,
+                has_open_invitation: site.has_open_invitation(self.clock.get_wall_time()),
+                consecutive_drop_count: site.consecutive_drop_count,
+                version: activity.and_then(|activity| activity.release.as_deref()).map(String::from),
+                last_contact_at_ms: activity.map(|activity| activity.contacted_at_ms),
+            }
+        };
+        state.sites.iter().map(describe_site).collect()
+    }
+
     fn iterate_targets(&self, round: &Round, site: SiteId) -> impl Iterator<Item = &Aggregator> {
         let is_uploading = round.get_site_outcome(site) == SiteOutcome::Uploading;
         let needs_probe = self.live.as_ref().is_some_and(|live| live.sites.needs_probe(site, &self.aggregators));

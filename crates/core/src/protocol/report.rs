@@ -247,4 +247,7 @@ pub struct SiteReport {
     /// It still has the view of the poll's `known_serial`, so the leader may answer `Pending` instead of repeating its targets.
     #[serde(default)]
     pub is_view_cached: bool,
+    /// For how long it checked and hashed its update before the offer.
+    #[serde(default)]
+    pub hashing_ms: u64,
 }

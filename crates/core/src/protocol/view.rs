@@ -250,6 +250,9 @@ pub struct Explanation {
     pub findings: Vec<String>,
     /// The site that offered last, if that is known and every invited site was decided before the cutoff.
     pub last_offer_site: Option<SiteId>,
+    /// `None` unless the round has committed the updates of sites, and a leader has measured them.
+    #[serde(default)]
+    pub period: Option<Period>,
     /// The sites that held up the round longest.
     pub stragglers: Vec<Straggler>,
     /// The aggregators that were busy longest.
@@ -257,6 +260,33 @@ pub struct Explanation {
     pub received_bytes: u64,
     pub resent_bytes: u64,
     pub masked_bytes: u64,
+}
+
+/// The time from the previous round's end, or else from the opening, to the commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Period {
+    pub period_ms: u64,
+    /// No site could offer in this part, so it adds to the training of a site that was ready earlier.
+    pub before_opening_ms: u64,
+    /// The accepted sites that `mean` is of.
+    pub site_count: u32,
+    pub mean: PeriodParts,
+    /// The one of them that offered last.
+    pub last_site: SiteId,
+    pub last: PeriodParts,
+}
+
+/// Consecutive parts of a period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeriodParts {
+    /// Until the site had downloaded a result, or 0 if it downloaded none.
+    pub download_ms: u64,
+    /// Until it began to read its update.
+    pub training_ms: u64,
+    /// Until its offer. It is 0 for a client before 0.7.0.
+    pub hashing_ms: u64,
+    /// Until the commit.
+    pub upload_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -274,6 +304,12 @@ pub struct SiteInfo {
     pub has_open_invitation: bool,
     /// In how many consecutive rounds the site was dropped.
     pub consecutive_drop_count: u32,
+    /// The release of the client that connected to a leader last.
+    #[serde(default)]
+    pub version: Option<String>,
+    /// Its last request. If an earlier leader received that, this can be up to 10 minutes too early.
+    #[serde(default)]
+    pub last_contact_at_ms: Option<UnixMillis>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

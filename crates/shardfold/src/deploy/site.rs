@@ -22,7 +22,7 @@ use super::site_table::load_site_table;
 use super::token::Token;
 use crate::Context;
 use crate::commands::transfer::parse_weight;
-use crate::output::{escape_formulas, format_sites, format_table};
+use crate::output::{escape_formulas, format_sites, format_table, format_time};
 
 /// Keeps each request and log entry small.
 const SITES_PER_REQUEST: usize = 1000;
@@ -122,7 +122,7 @@ pub async fn run_site_command(command: SiteCommand, context: &Context) -> Result
         SiteCommand::List => {
             let sites = client.list_sites().await?;
             let table = format_table(
-                ["SITE", "STATE", "MAX WEIGHT", "CONSECUTIVE DROPS", "NAME"],
+                ["SITE", "STATE", "MAX WEIGHT", "CONSECUTIVE DROPS", "VERSION", "LAST CONTACT", "NAME"],
                 sites.iter().map(format_site),
             );
             context.output.print_result(&json!({"sites": sites}), table);
@@ -135,14 +135,16 @@ fn format_weight_limit(max_weight: Option<u64>) -> String {
     max_weight.map_or("none".to_owned(), |weight| weight.to_string())
 }
 
-fn format_site(site: &SiteInfo) -> [String; 5] {
+fn format_site(site: &SiteInfo) -> [String; 7] {
     let state = match site {
         SiteInfo { is_revoked: true, .. } => "revoked",
         SiteInfo { has_open_invitation: true, .. } => "invited",
         _ => "active",
     };
     let (drop_count, name) = (site.consecutive_drop_count.to_string(), site.name.clone().unwrap_or_default());
-    [site.site.to_string(), state.to_owned(), format_weight_limit(site.max_weight), drop_count, name]
+    let [version, contact] =
+        [site.version.clone(), site.last_contact_at_ms.map(format_time)].map(|text| text.unwrap_or_else(|| "-".into()));
+    [site.site.to_string(), state.to_owned(), format_weight_limit(site.max_weight), drop_count, version, contact, name]
 }
 
 async fn register_sites(client: &Client, sites: &[NewSite]) -> Result<()> {

@@ -6,6 +6,7 @@ mod capacity;
 mod copies;
 mod deadline;
 mod feature_gates;
+mod observations;
 mod placement;
 mod random_requests;
 mod requests;

@@ -19,7 +19,7 @@ fn commit_after_balanced_copies_to_other_failure_domains() {
         let nodes = slice.holders.map(|index| &harness.fixture.state.nodes[&manifest.holders[index as usize].node]);
         assert_ne!(nodes[0].spec.failure_domain, nodes[1].spec.failure_domain);
     }
-    assert_eq!(harness.proposals.len(), 1);
+    assert!(matches!(harness.proposals[..], [Command::Accept(_), Command::RecordObservations(_)]));
 }
 
 #[test]
@@ -247,5 +247,6 @@ fn log_one_entry_for_each_checkpoint_at_full_scale() {
         harness.finish_pass(pass_index);
     }
     harness.finish_pass(chain.len() - 1);
+    assert!(matches!(harness.proposals.pop(), Some(Command::RecordObservations(_))));
     assert_eq!((harness.fixture.get_round().accepted_count, harness.proposals.len()), (10_000, 4));
 }
