@@ -34,7 +34,16 @@ The gain of 0.13 to 0.30 is mostly less than the hash. The additions took 0.05 l
 | **GMAC** from AWS-LC | 0.04 twice, or 0.11 with AVX-512 masked | Chosen. A change that does not depend on the key keeps a tag only by chance |
 
 On an AMD EPYC without AVX-512, the figure for GMAC was wrong: it took 0.28 for each pass, and 203 of the sites' 1,440 CPU-seconds in `production-rate`. Masking AVX-512 on an Intel
-processor had kept its faster carry-less multiplication. **Untried:** NH, as in UMAC, before GMAC. It needs only integer multiplications and has a proven bound.
+processor had kept its faster carry-less multiplication.
+
+A tag is therefore now the GMAC of two NH hashes for each 2 KiB, as in UMAC. NH needs only integer multiplications, and two independent keys bound a collision by 2^-63 with the tag's own 64 bits.
+The libraries with a proven bound that were considered (POLYVAL, UMASH, Poly1305) depend on the same carry-less multiplication or on wide modular ones, and were not timed.
+
+| NH on one core of a 2.8 GHz Xeon, a block in cache | GB/s |
+|---|---|
+| Arrays of 16 words, vectorized by the compiler for AVX2; for AVX-512 | 9.6; 1.6 |
+| Pairs as 64-bit words, for SSE2, which is the portable kernel | 13 |
+| **AVX2 intrinsics** | 34 |
 
 - **A tag for each block, not each slice.** A resend or a mask reads single blocks, and a changed byte must be stopped before it leaves. That is 8 bytes for each block: 7 MB for 120 GB
   in blocks of 128 KiB. The ranks gather them, and the digest cache stores them with the key, as JSON of about 20 bytes each. Neither was run at that size.

@@ -1,26 +1,44 @@
 //! Ties the blocks that a site sends to those that it offered, without any work by the aggregators.
 //!
-//! The pass before the offer tags each block with GMAC under a random key, and each later read is compared with that
-//! tag before it is sent. Neither the key nor a tag leaves the site, so no change of an update keeps its tags except by
-//! chance, unlike its XXH3 checksums. journal/upload-hashing.md has the alternatives.
+//! The pass before the offer tags each block under a random key, and each later read is compared with that tag before
+//! it is sent. Neither the key nor a tag leaves the site, so no change of an update keeps its tags except by chance,
+//! unlike its XXH3 checksums.
+//!
+//! A tag is the GMAC of the NH hashes of the block's chunks. journal/upload-hashing.md has the alternatives.
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use shardfold_core::ids::SliceIndex;
 
+use super::nh::NhKey;
+
 /// The secret of one update's tags. The site's ranks share it, and the digest cache stores it.
 pub(crate) type TagSecret = [u8; 16];
 
-pub(crate) struct TagKey(LessSafeKey);
+pub(crate) struct TagKey {
+    nh_key: Box<NhKey>,
+    gmac_key: LessSafeKey,
+}
 
 impl TagKey {
     pub fn new(secret: &TagSecret) -> Self {
-        Self(LessSafeKey::new(UnboundKey::new(&AES_128_GCM, secret).expect("the secret has the length of a key")))
+        let mut stream = blake3::Hasher::new_derive_key("shardfold block tags").update(secret).finalize_xof();
+        let (nh_key, mut gmac_key) = (Box::new(NhKey::generate_key(|bytes| stream.fill(bytes))), [0; 16]);
+        stream.fill(&mut gmac_key);
+        Self {
+            nh_key,
+            gmac_key: LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &gmac_key).expect("it has the length of a key")),
+        }
     }
 
     /// A nonce is used for each read of its block. That weakens GMAC only against someone who sees the tags.
     pub fn compute_tag(&self, slice: SliceIndex, block: u32, bytes: &[u8]) -> u64 {
-        let nonce = Nonce::from(&[slice.0, block, 0]);
-        let tag = self.0.seal_in_place_separate_tag(nonce, Aad::from(bytes), &mut []).expect("a block is short enough");
+        let hashes = self.nh_key.hash_chunks(bytes);
+        let (nonce, hashes) =
+            (Nonce::from(&[slice.0, block, bytes.len() as u32]), bytemuck::cast_slice::<_, u8>(&hashes));
+        let tag = self
+            .gmac_key
+            .seal_in_place_separate_tag(nonce, Aad::from(hashes), &mut [])
+            .expect("a block is short enough");
         u64::from_le_bytes(*tag.as_ref().first_chunk().expect("a tag has 16 bytes"))
     }
 }
@@ -50,6 +68,19 @@ mod tests {
     use shardfold_core::digest::SliceChecksum;
 
     use super::*;
+
+    #[test]
+    fn change_the_tag_with_any_byte_and_with_the_length() {
+        let (key, mut bytes) = (TagKey::new(&[3; 16]), vec![0; 5000]);
+        let mut tags: std::collections::HashSet<_> =
+            (0..=bytes.len()).map(|length| key.compute_tag(SliceIndex(0), 0, &bytes[..length])).collect();
+        for index in 0..bytes.len() {
+            bytes[index] = 0x80;
+            tags.insert(key.compute_tag(SliceIndex(0), 0, &bytes));
+            bytes[index] = 0;
+        }
+        assert_eq!(tags.len(), 2 * bytes.len() + 1);
+    }
 
     #[test]
     fn refuse_a_block_with_the_offered_checksum_or_at_another_index() {

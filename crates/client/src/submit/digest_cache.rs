@@ -10,7 +10,7 @@ use shardfold_core::digest::Digest;
 use super::prepare::UpdateScan;
 use crate::cache_file::CacheFile;
 
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
 struct Entry<Scan> {

@@ -9,6 +9,7 @@ mod copied_tensors;
 mod digest_cache;
 mod encoder;
 mod metadata;
+mod nh;
 mod payload;
 mod prepare;
 mod publish;
