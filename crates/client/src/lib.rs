@@ -6,13 +6,14 @@
 //!
 //! | Layer | Modules |
 //! |---|---|
-//! | Bytes and tensors | `values`, `narrowing`, `source`, `files`, `stored_object`, `slice_hasher`, `widening` |
+//! | Bytes and tensors | `values`, `narrowing`, `source`, `block_buffer`, `files`, `stored_object`, `slice_hasher`, `widening` |
 //! | Connections | `control`, `dialer`, `ranks` |
 //! | The handle and its calls | `client`, `calls`, `access`, `collective`, `model`, `reference` |
 //! | Transfers | `fetch`, `archive`, `submit`, `verify`, `records` |
 
 mod access;
 mod archive;
+mod block_buffer;
 mod cache_file;
 mod calls;
 mod client;

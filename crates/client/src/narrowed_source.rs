@@ -39,10 +39,7 @@ impl NarrowedSource {
         if !read_range(extended.start, bytes)? {
             return Ok(false);
         }
-        for (_, groups) in self.narrowing.iterate_parts(requested) {
-            let start = (groups.start - extended.start) as usize;
-            self.narrowing.dtype.round_values(&mut bytes[start..][..get_length(&groups)]);
-        }
+        self.narrowing.round_range(requested, extended.start, bytes);
         if let Some(scratch) = scratch {
             buffer.copy_from_slice(&scratch[(offset - extended.start) as usize..][..buffer.len()]);
         }
@@ -77,8 +74,8 @@ impl RangeSource for NarrowedSource {
         self.source.measure_usage()
     }
 
-    fn get_narrowing(&self) -> Option<&Narrowing> {
-        Some(&self.narrowing)
+    fn get_narrowing(&self) -> Option<(&Narrowing, &Arc<dyn RangeSource>)> {
+        Some((&self.narrowing, &self.source))
     }
 }
 
@@ -91,6 +88,7 @@ mod tests {
     use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 
     use super::*;
+    use crate::block_buffer::BlockBuffer;
 
     struct ByteSource(Vec<u8>);
 
@@ -140,10 +138,18 @@ mod tests {
             for (start, end) in (0..geometry.lane_count).flat_map(|end| (0..=end).map(move |start| (start, end + 1))) {
                 let (range, mut encoded) = (geometry.get_input_range(start..end), Vec::new());
                 let block = &expected[range.start as usize..range.end as usize];
-                encode_spans(block, source.get_narrowing().unwrap().list_spans(range), &mut encoded);
+                encode_spans(block, source.get_narrowing().unwrap().0.list_spans(range.clone()), &mut encoded);
                 let mut decoded = vec![0; block.len()];
                 decode_block(Codec::Narrow, &encoded, None, &mut decoded).unwrap();
                 assert_eq!(decoded, block, "{dtype}: lanes={start}..{end}");
+                let mut buffer = BlockBuffer::read_range(&source, range.clone()).unwrap();
+                let actual = buffer.round_block(range);
+                let expected_stored = if 4 * encoded.len() <= 3 * block.len() { &encoded } else { block };
+                assert_eq!(
+                    (actual.values, actual.get_stored_bytes()),
+                    (block, expected_stored),
+                    "{dtype}: lanes={start}..{end}"
+                );
             }
         }
     }

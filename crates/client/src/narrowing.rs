@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use shardfold_codec::{Span, UpdateDtype, compress_spans, encode_runs, encode_spans};
+use shardfold_codec::{Span, UpdateDtype, encode_runs, round_spans};
 use shardfold_core::digest::Digest;
 use shardfold_core::geometry::get_length;
 use shardfold_core::layout::Layout;
@@ -39,7 +39,7 @@ impl Narrowing {
     }
 
     /// Returns the rounded parts of `range`, each with the whole groups that cover it.
-    pub(crate) fn iterate_parts(&self, range: Range<u64>) -> impl DoubleEndedIterator<Item = (Range<u64>, Range<u64>)> {
+    fn iterate_parts(&self, range: Range<u64>) -> impl DoubleEndedIterator<Item = (Range<u64>, Range<u64>)> {
         let first = self.ranges.partition_point(|rounded| rounded.end <= range.start);
         let count = self.ranges[first..].partition_point(|rounded| rounded.start < range.end);
         let group_bytes = self.dtype.get_group_bytes() as u64;
@@ -76,23 +76,23 @@ impl Narrowing {
         spans
     }
 
-    /// Encodes `bytes`, the block `range`, in `Codec::Narrow`. Returns whether so much of it is rounded that no other codec
-    /// is worth trying.
-    pub(crate) fn encode_block(
-        &self,
-        range: Range<u64>,
-        bytes: &[u8],
-        may_compress: bool,
-        output: &mut Vec<u8>,
-    ) -> bool {
-        let spans = self.list_spans(range);
-        let unrounded_bytes: usize = spans.iter().filter(|span| span.dtype.is_f32()).map(|span| span.byte_count).sum();
-        if may_compress {
-            compress_spans(bytes, spans, output)
-        } else {
-            encode_spans(bytes, spans, output)
+    /// Rounds the groups that cover `range` in `bytes`, which start at `offset` and have those groups.
+    pub(crate) fn round_range(&self, range: Range<u64>, offset: u64, bytes: &mut [u8]) {
+        for (_, groups) in self.iterate_parts(range) {
+            self.dtype.round_values(&mut bytes[(groups.start - offset) as usize..][..get_length(&groups)]);
         }
-        4 * unrounded_bytes < bytes.len()
+    }
+
+    /// Like `round_range` for a block. Returns its encoding in `Codec::Narrow`, if that is its stored form.
+    pub(crate) fn round_block(&self, range: Range<u64>, offset: u64, bytes: &mut [u8]) -> Option<Vec<u8>> {
+        // A group that the block cuts takes its scale from all of its values. Rounding a part again changes nothing.
+        for end in [range.start..range.start + 1, range.end - 1..range.end] {
+            self.round_range(end, offset, bytes);
+        }
+        let block = &mut bytes[(range.start - offset) as usize..][..get_length(&range)];
+        let mut encoded = Vec::new();
+        round_spans(block, self.list_spans(range), &mut encoded);
+        (4 * encoded.len() <= 3 * block.len()).then_some(encoded)
     }
 
     /// Encodes `packed`, the lanes that `mask` selects from the block `range`. Returns `None` if the block has lanes that

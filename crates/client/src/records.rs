@@ -14,6 +14,8 @@ use shardfold_transport::receipt::verify_signature;
 
 use crate::client::{Client, expect_response};
 use crate::model::{bind_update, open_tensors};
+use crate::narrowed_source::apply_narrowing;
+use crate::narrowing::Narrowing;
 use crate::source::Update;
 use crate::submit::{build_digest_tree, scan_update};
 
@@ -77,6 +79,7 @@ pub async fn verify_receipt(
         error
     })?;
     let geometry = Arc::new(Geometry::new(vector, RoundKind::Average));
+    let source = apply_narrowing(source, Narrowing::new(&model.layout, inclusion.update_dtype));
     let scan = scan_update(source, geometry.clone(), geometry.iterate_slices().collect(), weight, None, None).await?;
     let tree = scan.ok().map(|scans| build_digest_tree(&scans));
     if tree.is_some_and(|tree| [tree.get_root(), tree.get_checksum_root()].contains(&update_digest)) {

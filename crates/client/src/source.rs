@@ -37,8 +37,8 @@ pub trait RangeSource: Send + Sync {
         SourceUsage { memory_bytes: size_of_val(self), file_count: 0 }
     }
 
-    /// Returns how the bytes are rounded, if they are.
-    fn get_narrowing(&self) -> Option<&Narrowing> {
+    /// Returns how the bytes are rounded, if they are, and the source of the unrounded ones.
+    fn get_narrowing(&self) -> Option<(&Narrowing, &Arc<dyn RangeSource>)> {
         None
     }
 }

@@ -20,6 +20,7 @@ use shardfold_core::protocol::view::{Download, ResultVersion};
 use self::base::{BaseRound, iterate_sums};
 use self::groups::{SiteGroup, compute_group_limit, open_updates};
 use self::step::StepReplay;
+use crate::block_buffer::BlockBuffer;
 use crate::client::Client;
 use crate::files::format_list;
 use crate::narrowed_source::apply_narrowing;
@@ -212,11 +213,15 @@ fn replay_slice(
         group.read_totals(lanes.start, &mut totals)?;
         worker.buffer.resize(get_length(&input_range), 0);
         for (site_index, (source, weight)) in inputs.iter().enumerate() {
-            source.read_range(input_range.start, &mut worker.buffer)?;
-            input_digests[site_index].append_block(InputDigests::from_block(block, &worker.buffer));
+            let mut buffer = BlockBuffer::read_range(source, input_range.clone())?;
+            let input = buffer.round_block(input_range.clone());
+            input_digests[site_index].append_block(InputDigests::from_block(block, input.get_stored_bytes()));
             for run in &averaged_runs {
                 let values = &mut values[run.lane_offset as usize..][..run.lane_count as usize];
-                decode_values(run.lane_type, &worker.buffer[run.input_offset as usize..], values);
+                decode_values(run.lane_type, &input.values[run.input_offset as usize..], values);
+            }
+            if !copied_runs.is_empty() && group.site_count == 1 {
+                worker.buffer.copy_from_slice(input.values);
             }
             let weight = *weight as f32;
             for (total, value) in totals.iter_mut().zip(&values) {

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use shardfold_codec::{Codec, Span, UpdateDtype, compress_spans, decode_block, encode_spans};
+use shardfold_codec::{Codec, Span, UpdateDtype, compress_spans, decode_block, encode_spans, round_spans};
 
 const BLOCK_BYTES: usize = 128 << 10;
 /// 512 MiB of float32.
@@ -70,7 +70,7 @@ fn main() {
     let generate_value = |_| (0..12).map(|_| random.random_range(-0.5e-3..0.5e-3f32)).sum::<f32>().to_le_bytes();
     let values: Vec<u8> = (0..BLOCK_BYTES / 4).flat_map(generate_value).collect();
     println!(
-        "\t\t\t\t  | with compression    | stored and added\ndtype\tround encode decode size  | encode decode size  | widened narrow"
+        "\t\t\t\t\t| with compression    | stored and added\ndtype\tround encode  both decode size  | encode decode size  | widened narrow"
     );
     for dtype in &UpdateDtype::ALL[1..] {
         let (mut block, mut encoded, mut buffer) = (values.clone(), Vec::new(), Vec::new());
@@ -78,12 +78,16 @@ fn main() {
         let round_rate = measure_rate(|| dtype.round_values(black_box(&mut block)));
         let encode_rate = measure_rate(|| encode_spans(black_box(&block), [span], &mut encoded));
         let decode_rate = measure_rate(|| decode_block(Codec::Narrow, &encoded, None, black_box(&mut block)).unwrap());
-        let compress_rate = measure_rate(|| compress_spans(black_box(&block), [span], &mut buffer));
+        let both_rate = measure_rate(|| round_spans(black_box(&mut block), [span], &mut encoded));
+        let compress_rate = measure_rate(|| {
+            encode_spans(black_box(&block), [span], &mut buffer);
+            buffer = compress_spans(&buffer).unwrap_or(std::mem::take(&mut buffer));
+        });
         let expand_rate = measure_rate(|| decode_block(Codec::Narrow, &buffer, None, black_box(&mut block)).unwrap());
         let [size, compressed_size] = [encoded.len(), buffer.len()].map(|length| length as f64 / BLOCK_BYTES as f64);
         let [widened_rate, narrow_rate] = measure_addition(&encoded);
         println!(
-            "{dtype}\t{round_rate:5.1} {encode_rate:6.1} {decode_rate:6.1} {size:.3} | {compress_rate:6.1} {expand_rate:6.1} \
+            "{dtype}\t{round_rate:5.1} {encode_rate:6.1} {both_rate:5.1} {decode_rate:6.1} {size:.3} | {compress_rate:6.1} {expand_rate:6.1} \
              {compressed_size:.3} | {widened_rate:7.1} {narrow_rate:6.1}"
         );
     }

@@ -22,7 +22,7 @@ use std::cell::RefCell;
 use serde::{Deserialize, Serialize};
 
 use crate::difference::Difference;
-pub use crate::narrow::{Span, UpdateDtype, compress_spans, encode_runs, encode_spans};
+pub use crate::narrow::{Span, UpdateDtype, compress_spans, encode_runs, encode_spans, round_spans};
 use crate::trimmed::Trimmed;
 
 /// About this many values of a block choose its codec.

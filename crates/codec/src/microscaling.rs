@@ -164,7 +164,7 @@ impl ElementType {
     }
 }
 
-/// Calls the function in `avx2` or else in `portable`, which give the same values.
+/// Calls the function in `avx2` or else in `portable`, which give the same bytes. Digests depend on that.
 macro_rules! call_kernel {
     ($function:ident($($argument:expr),*)) => {{
         #[cfg(target_arch = "x86_64")]
@@ -176,8 +176,9 @@ macro_rules! call_kernel {
     }};
 }
 
-pub(crate) fn round_groups<const CODE_BYTES: usize>(groups: &mut [Group]) {
-    call_kernel!(round_groups(groups))
+/// With an `output`, it also does the work of `encode_groups`.
+pub(crate) fn round_groups<const CODE_BYTES: usize>(groups: &mut [Group], output: Option<&mut [u8]>) {
+    call_kernel!(round_groups(groups, output))
 }
 
 /// Writes the scale and the elements of each rounded group. With 4 bits, a byte's lower half is the first.
@@ -200,7 +201,7 @@ mod tests {
     fn compare_with_portable_kernels<const CODE_BYTES: usize>() {
         let mut random = StdRng::seed_from_u64(5);
         let draw_group = |index: u32| -> Group {
-            let (max_exponent, spread) = (index % 256, [1, 4, 24][index as usize % 3]);
+            let (max_exponent, spread) = (index / 7 % 256, [1, 4, 24][index as usize % 3]);
             std::array::from_fn(|_| {
                 let exponent = max_exponent.saturating_sub(random.random_range(0..spread));
                 let mantissa = random.random::<u32>() << random.random_range(0..23) & 0x7f_ffff;
@@ -208,11 +209,16 @@ mod tests {
                 (bits | random.random::<u32>() & SIGN_BIT).to_le_bytes()
             })
         };
-        let mut expected: Vec<Group> = (0..6000).map(draw_group).collect();
+        let mut expected: Vec<Group> = (0..60_003).map(draw_group).collect();
         let mut groups = expected.clone();
-        portable::round_groups::<CODE_BYTES>(&mut expected);
-        round_groups::<CODE_BYTES>(&mut groups);
-        assert!(groups == expected);
+        let mut outputs = [1, 2, 3].map(|byte| vec![byte; groups.len() * (1 + CODE_BYTES)]);
+        let mut encoded_groups = groups.clone();
+        portable::round_groups::<CODE_BYTES>(&mut expected, Some(&mut outputs[0]));
+        round_groups::<CODE_BYTES>(&mut groups, None);
+        round_groups::<CODE_BYTES>(&mut encoded_groups, Some(&mut outputs[1]));
+        encode_groups::<CODE_BYTES>(&expected, &mut outputs[2]);
+        assert!(groups == expected && encoded_groups == expected);
+        assert!(outputs[1] == outputs[0] && outputs[2] == outputs[0]);
         expected.retain(|group| find_max_magnitude(group) <= MAX_ROUNDED_MAGNITUDE as i32);
         let (mut encoded, mut decoded) = (vec![0; expected.len() * (1 + CODE_BYTES)], expected.clone());
         for encode in [encode_groups::<CODE_BYTES>, portable::encode_groups::<CODE_BYTES>] {

@@ -9,6 +9,7 @@ mod runs;
 mod tests;
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -91,9 +92,22 @@ impl UpdateDtype {
         match self {
             Self::F32 => {}
             Self::BF16 => round_to_bf16(bytes.as_chunks_mut().0),
-            Self::Mxfp8 => update_groups(bytes, |groups, _| round_groups::<32>(groups)),
-            Self::Mxfp4 => update_groups(bytes, |groups, _| round_groups::<16>(groups)),
+            Self::Mxfp8 => update_groups(bytes, |groups, _| round_groups::<32>(groups, None)),
+            Self::Mxfp4 => update_groups(bytes, |groups, _| round_groups::<16>(groups, None)),
         }
+    }
+
+    /// Like `round_values` and then `encode_values`, in one pass.
+    fn round_and_encode(self, bytes: &mut [u8], output: &mut [u8]) {
+        let round_groups = match self {
+            Self::F32 => return output.copy_from_slice(bytes),
+            Self::BF16 => return round_and_encode_bf16(bytes.as_chunks_mut().0, output.as_chunks_mut().0),
+            Self::Mxfp8 => round_groups::<32>,
+            Self::Mxfp4 => round_groups::<16>,
+        };
+        update_groups(bytes, |groups, offset| {
+            round_groups(groups, Some(&mut output[self.count_encoded_bytes(offset)..]))
+        });
     }
 
     fn encode_values(self, bytes: &[u8], output: &mut [u8]) {
@@ -119,24 +133,20 @@ impl UpdateDtype {
         4 * samples.clone().filter(|&&byte| byte & magnitude_mask == 0).count() > samples.len()
     }
 
-    /// Replaces the groups from `start` on in `output` by their entropy code, and returns true, if that is shorter.
-    fn compress_groups(self, start: usize, output: &mut Vec<u8>) -> bool {
-        let byte_count = output.len() - start;
-        run_with_scratch(2 * byte_count, |scratch| {
-            let (groups, scratch) = scratch.split_at_mut(byte_count);
-            groups.copy_from_slice(&output[start..]);
+    /// Appends the entropy code of `groups` to `output`, and returns true, if that is shorter.
+    fn compress_groups(self, groups: &[u8], output: &mut Vec<u8>) -> bool {
+        let start = output.len();
+        match self {
+            Self::BF16 => {
+                run_with_scratch(groups.len(), |scratch| planes::encode_values(groups, Format::BF16, scratch, output))
+            }
+            _ => entropy::append_stream(groups, output),
+        }
+        let is_shorter = output.len() < start + groups.len();
+        if !is_shorter {
             output.truncate(start);
-            match self {
-                Self::BF16 => planes::encode_values(groups, Format::BF16, scratch, output),
-                _ => entropy::append_stream(groups, output),
-            }
-            let is_shorter = output.len() < start + byte_count;
-            if !is_shorter {
-                output.truncate(start);
-                output.extend_from_slice(groups);
-            }
-            is_shorter
-        })
+        }
+        is_shorter
     }
 
     /// `scratch` has the size of `bytes`.
@@ -167,7 +177,7 @@ fn pad_group(values: &[[u8; 4]]) -> [[u8; 4]; GROUP_LENGTH] {
 }
 
 /// Calls `update` with the whole groups of `bytes`, and then with the padded last one. It also gets their byte offset.
-fn update_groups(bytes: &mut [u8], update: impl Fn(&mut [[[u8; 4]; GROUP_LENGTH]], usize)) {
+fn update_groups(bytes: &mut [u8], mut update: impl FnMut(&mut [[[u8; 4]; GROUP_LENGTH]], usize)) {
     let (groups, remainder) = bytes.as_chunks_mut().0.as_chunks_mut();
     update(groups, 0);
     if !remainder.is_empty() {
@@ -177,12 +187,24 @@ fn update_groups(bytes: &mut [u8], update: impl Fn(&mut [[[u8; 4]; GROUP_LENGTH]
     }
 }
 
+#[inline(always)]
+fn round_bits_to_bf16(bits: u32) -> u32 {
+    let rounded = bits.wrapping_add(0x7fff + (bits >> 16 & 1)) & !0xffff;
+    if bits & !SIGN_BIT <= MAX_ROUNDED_MAGNITUDE { rounded } else { bits }
+}
+
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
 fn round_to_bf16(values: &mut [[u8; 4]]) {
     for value in values {
-        let bits = u32::from_le_bytes(*value);
-        let rounded = bits.wrapping_add(0x7fff + (bits >> 16 & 1)) & !0xffff;
-        *value = if bits & !SIGN_BIT <= MAX_ROUNDED_MAGNITUDE { rounded } else { bits }.to_le_bytes();
+        *value = round_bits_to_bf16(u32::from_le_bytes(*value)).to_le_bytes();
+    }
+}
+
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
+fn round_and_encode_bf16(values: &mut [[u8; 4]], codes: &mut [[u8; 2]]) {
+    for (code, value) in codes.iter_mut().zip(values) {
+        let bits = round_bits_to_bf16(u32::from_le_bytes(*value));
+        (*value, *code) = (bits.to_le_bytes(), ((bits >> 16) as u16).to_le_bytes());
     }
 }
 
@@ -208,31 +230,60 @@ fn append_header(tag: u8, byte_count: usize, output: &mut Vec<u8>) {
 /// Replaces `output` with `block` in `Codec::Narrow`. `spans` cover the block. Only values that `round_values` has
 /// rounded decode to the same bytes, and so does any part of a group: its own scale can only be finer.
 pub fn encode_spans(block: &[u8], spans: impl IntoIterator<Item = Span>, output: &mut Vec<u8>) {
-    write_spans(block, spans, false, output)
+    write_spans(block.len(), spans, output, |dtype, range, groups| dtype.encode_values(&block[range], groups))
 }
 
-/// Like `encode_spans`, and entropy-codes the spans that gain a quarter or more from it: those of BF16, and sparse ones.
-pub fn compress_spans(block: &[u8], spans: impl IntoIterator<Item = Span>, output: &mut Vec<u8>) {
-    write_spans(block, spans, true, output)
+/// Rounds each span of `block`, and gives the same `output` as `encode_spans` would then.
+pub fn round_spans(block: &mut [u8], spans: impl IntoIterator<Item = Span>, output: &mut Vec<u8>) {
+    write_spans(block.len(), spans, output, |dtype, range, groups| dtype.round_and_encode(&mut block[range], groups))
 }
 
-fn write_spans(mut block: &[u8], spans: impl IntoIterator<Item = Span>, may_compress: bool, output: &mut Vec<u8>) {
+/// `write_groups` encodes a range of the block.
+fn write_spans(
+    block_bytes: usize,
+    spans: impl IntoIterator<Item = Span>,
+    output: &mut Vec<u8>,
+    mut write_groups: impl FnMut(UpdateDtype, Range<usize>, &mut [u8]),
+) {
     output.clear();
+    let mut offset = 0;
     for Span { dtype, byte_count } in spans {
-        let header_offset = output.len();
         append_header(dtype as u8, byte_count, output);
         let start = output.len();
         output.resize(start + dtype.count_encoded_bytes(byte_count), 0);
-        dtype.encode_values(block.split_off(..byte_count).expect("the span is in the block"), &mut output[start..]);
-        if may_compress
-            && byte_count >= MIN_COMPRESSED_BYTES
-            && dtype.is_compressible(&output[start..])
-            && dtype.compress_groups(start, output)
-        {
+        write_groups(dtype, offset..offset + byte_count, &mut output[start..]);
+        offset += byte_count;
+    }
+    assert_eq!(offset, block_bytes, "the spans must cover the block");
+}
+
+/// Returns each span of an output of `encode_spans`, with its groups.
+fn iterate_spans(mut encoded: &[u8]) -> impl Iterator<Item = (Span, &[u8])> + Clone {
+    std::iter::from_fn(move || {
+        let (&[tag, ref size @ ..], rest) = encoded.split_first_chunk::<5>()?;
+        let span = Span { dtype: UpdateDtype::ALL[usize::from(tag)], byte_count: u32::from_le_bytes(*size) as usize };
+        let groups;
+        (groups, encoded) = rest.split_at(span.dtype.count_encoded_bytes(span.byte_count));
+        Some((span, groups))
+    })
+}
+
+/// Takes an output of `encode_spans`, and entropy-codes the spans that gain a quarter or more from it: those of BF16, and
+/// sparse ones. Returns `None` if there are none.
+pub fn compress_spans(encoded: &[u8]) -> Option<Vec<u8>> {
+    let is_compressible =
+        |(span, groups): (Span, &[u8])| span.byte_count >= MIN_COMPRESSED_BYTES && span.dtype.is_compressible(groups);
+    let mut output = iterate_spans(encoded).any(is_compressible).then(|| Vec::with_capacity(encoded.len()))?;
+    for (span, groups) in iterate_spans(encoded) {
+        let header_offset = output.len();
+        append_header(span.dtype as u8, span.byte_count, &mut output);
+        if is_compressible((span, groups)) && span.dtype.compress_groups(groups, &mut output) {
             output[header_offset] |= COMPRESSED_FLAG;
+        } else {
+            output.extend_from_slice(groups);
         }
     }
-    assert!(block.is_empty(), "the spans omit {} bytes of the block", block.len());
+    Some(output)
 }
 
 /// `scratch` has the size of `block`.

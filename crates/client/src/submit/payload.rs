@@ -5,18 +5,17 @@ use std::io;
 use std::ops::Range;
 use std::time::Instant;
 
-use shardfold_codec::{Codec, Format};
+use shardfold_codec::{Codec, Format, compress_spans};
 use shardfold_core::digest::{SliceChecksum, SliceProof, hash_block};
 use shardfold_core::error::Error;
-use shardfold_core::geometry::get_length;
 use shardfold_core::ids::SliceIndex;
-use shardfold_core::pooled_buffer::PooledBuffer;
 use shardfold_core::protocol::data::{UploadCompression, UploadReply};
 use shardfold_core::rebase::LaneMask;
 use shardfold_transport::{FrameWriter, LinkMeter, RateLimiter, read_tcp_info};
 
 use super::encoder::UploadEncoder;
 use super::session::Session;
+use crate::block_buffer::{Block, BlockBuffer};
 use crate::dialer::choose_chunk_bytes;
 
 /// A connection holds this much plaintext while it sends, and none while it is idle.
@@ -127,13 +126,16 @@ impl<'a> PayloadSender<'a> {
         geometry.get_input_range(first.start..last.end)
     }
 
-    /// `has_more` promises a prompt next call.
+    /// Sends raw blocks of an update that is not narrowed. `has_more` promises a prompt next call.
     pub async fn send_blocks(&mut self, slice: SliceIndex, blocks: Range<u32>, has_more: bool) -> ConnectionResult<()> {
         let (first_block, block_count) = (blocks.start, blocks.end - blocks.start);
         self.prepay_rate(slice, blocks.clone()).await;
-        let buffer = self.read_blocks(slice, blocks).await?;
+        let mut buffer = self.read_blocks(slice, blocks.clone()).await?;
+        for block in blocks {
+            self.check_block(&mut buffer, slice, block).await?;
+        }
         self.writer.queue_message(&UploadReply::Blocks { slice, first_block, block_count })?;
-        let mut chunks = buffer.chunks(self.chunk_bytes as usize);
+        let mut chunks = buffer.bytes.chunks(self.chunk_bytes as usize);
         while let Some(chunk) = chunks.next() {
             let has_more = (has_more || chunks.len() > 0) && self.limiter.get_rate().is_none();
             self.acquire_rate(chunk.len()).await;
@@ -143,40 +145,33 @@ impl<'a> PayloadSender<'a> {
         Ok(())
     }
 
-    /// Sends each block in its shortest form: raw, narrow if the update is, or compressed if there is an `encoder`.
+    /// Sends each block in its stored form, which is compressed if there is an `encoder` and that is shorter.
     pub async fn send_encoded_blocks(
         &mut self,
         mut encoder: Option<&mut UploadEncoder>,
         slice: SliceIndex,
         blocks: Range<u32>,
     ) -> ConnectionResult<()> {
-        let (geometry, narrowing) = (&self.session.update.geometry, self.session.update.source.get_narrowing());
-        let (mut encoded, mut narrowed) = (Vec::new(), Vec::new());
+        let (geometry, mut encoded) = (&self.session.update.geometry, Vec::new());
         self.prepay_rate(slice, blocks.clone()).await;
-        let buffer = self.read_blocks(slice, blocks.clone()).await?;
-        let mut unsent = &buffer[..];
+        let mut buffer = self.read_blocks(slice, blocks.clone()).await?;
         for block in blocks {
-            let lanes = geometry.get_block_lanes(slice, block);
-            let range = geometry.get_input_range(lanes.clone());
-            let bytes = unsent.split_off(..get_length(&range)).expect("the buffer has every block");
-            let longest_run = geometry.iterate_runs(lanes).max_by_key(|run| run.lane_count);
-            let format = longest_run.map_or(Format::F32, |run| run.lane_type.get_codec_format());
-            encoded.clear();
+            let Block { values: bytes, narrow_bytes } = self.check_block(&mut buffer, slice, block).await?;
             let (started_at, wait) = (Instant::now(), self.session.begin_local_wait());
-            let is_mostly_narrow = narrowing.is_some_and(|narrowing| {
-                narrowing.encode_block(range.clone(), bytes, encoder.is_some(), &mut narrowed)
-            });
-            let mut coding = match &mut encoder {
-                Some(encoder) if !is_mostly_narrow => {
-                    encoder.encode_block(bytes, range.start, format, &mut encoded).await
+            let coding = match (narrow_bytes, &mut encoder) {
+                (Some(narrow_bytes), encoder) => {
+                    encoded = encoder.as_ref().and_then(|_| compress_spans(&narrow_bytes)).unwrap_or(narrow_bytes);
+                    (Codec::Narrow, None)
                 }
-                _ => (Codec::Raw, None),
+                (None, Some(encoder)) => {
+                    let lanes = geometry.get_block_lanes(slice, block);
+                    let longest_run = geometry.iterate_runs(lanes.clone()).max_by_key(|run| run.lane_count);
+                    let format = longest_run.map_or(Format::F32, |run| run.lane_type.get_codec_format());
+                    encoded.clear();
+                    encoder.encode_block(bytes, geometry.get_input_range(lanes).start, format, &mut encoded).await
+                }
+                (None, None) => (Codec::Raw, None),
             };
-            if narrowing.is_some() && narrowed.len() < if coding.0 == Codec::Raw { bytes.len() } else { encoded.len() }
-            {
-                std::mem::swap(&mut encoded, &mut narrowed);
-                coding = (Codec::Narrow, None);
-            }
             drop(wait);
             self.link.record_codec_time(started_at.elapsed());
             let (reply, wire_bytes) = match coding {
@@ -211,13 +206,16 @@ impl<'a> PayloadSender<'a> {
     ) -> ConnectionResult<()> {
         let geometry = &self.session.update.geometry;
         let lanes = geometry.get_block_lanes(slice, block);
-        let buffer = self.read_blocks(slice, block..block + 1).await?;
-        let (checksum, packed) = (SliceChecksum::from_block(block, &buffer), mask.pack_lanes(geometry, lanes, &buffer));
-        let content_hash = (!omits_content_hash).then(|| hash_block(&buffer));
+        let mut buffer = self.read_blocks(slice, block..block + 1).await?;
+        let input = self.check_block(&mut buffer, slice, block).await?;
+        let checksum = SliceChecksum::from_block(block, input.get_stored_bytes());
+        let content_hash = (!omits_content_hash).then(|| hash_block(input.get_stored_bytes()));
+        let packed = mask.pack_lanes(geometry, lanes, input.values);
+        drop(input);
         drop(buffer);
         let (narrowing, range) =
             (self.session.update.source.get_narrowing(), self.get_input_range(slice, block..block + 1));
-        let narrowed = narrowing.and_then(|narrowing| narrowing.encode_lanes(range, mask, &packed));
+        let narrowed = narrowing.and_then(|(narrowing, _)| narrowing.encode_lanes(range, mask, &packed));
         let (bytes, decoded_length) =
             (narrowed.as_ref().unwrap_or(&packed), narrowed.as_ref().map(|_| packed.len() as u32));
         let length = bytes.len() as u32;
@@ -247,19 +245,20 @@ impl<'a> PayloadSender<'a> {
         Ok(())
     }
 
-    /// Returns only bytes that the site has offered. Call it between two replies.
-    async fn read_blocks(&mut self, slice: SliceIndex, blocks: Range<u32>) -> ConnectionResult<PooledBuffer> {
-        let buffer = self.read_range(self.get_input_range(slice, blocks.clone())).await?;
-        let mut unchecked = &buffer[..];
-        for block in blocks {
-            let range = self.get_input_range(slice, block..block + 1);
-            let bytes = unchecked.split_off(..get_length(&range)).expect("the buffer has every block");
-            if !self.session.update.tags.is_offered_block(slice, block, bytes) {
-                self.session.changed_range.get_or_init(|| range);
-                match Box::pin(self.retract_slice(slice)).await? {}
-            }
+    /// Returns `block` of `buffer` only if the site has offered it. Call it between two replies.
+    async fn check_block<'b>(
+        &mut self,
+        buffer: &'b mut BlockBuffer<'_>,
+        slice: SliceIndex,
+        block: u32,
+    ) -> io::Result<Block<'b>> {
+        let range = self.get_input_range(slice, block..block + 1);
+        let input = buffer.round_block(range.clone());
+        if !self.session.update.tags.is_offered_block(slice, block, input.get_stored_bytes()) {
+            self.session.changed_range.get_or_init(|| range);
+            match Box::pin(self.retract_slice(slice)).await? {}
         }
-        Ok(buffer)
+        Ok(input)
     }
 
     /// Sends an invalid proof, for which an aggregator of any release has the site dropped at once. Silence would hold
@@ -271,12 +270,14 @@ impl<'a> PayloadSender<'a> {
         std::future::pending().await
     }
 
-    async fn read_range(&mut self, range: Range<u64>) -> ConnectionResult<PooledBuffer> {
-        let _wait = self.session.begin_local_wait();
-        let (source, mut buffer) = (&self.session.update.source, PooledBuffer::new(get_length(&range)));
-        if source.try_read_range(range.start, &mut buffer).map_err(Disconnect::Fatal)? {
-            return Ok(buffer);
+    /// Each block must pass `check_block` before it is sent.
+    async fn read_blocks(&mut self, slice: SliceIndex, blocks: Range<u32>) -> ConnectionResult<BlockBuffer<'a>> {
+        let (session, _wait) = (self.session, self.session.begin_local_wait());
+        let mut buffer = BlockBuffer::allocate_range(&session.update.source, self.get_input_range(slice, blocks));
+        if !buffer.source.try_read_range(buffer.offset, &mut buffer.bytes).map_err(Disconnect::Fatal)? {
+            let reading = session.blocking_reads.read_range(buffer.source.clone(), buffer.offset, buffer.bytes);
+            buffer.bytes = reading.await.map_err(Disconnect::Fatal)?;
         }
-        self.session.blocking_reads.read_range(source.clone(), range.start, buffer).await.map_err(Disconnect::Fatal)
+        Ok(buffer)
     }
 }

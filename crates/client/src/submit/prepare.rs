@@ -16,6 +16,7 @@ use shardfold_core::update_kind::UpdateDtype;
 use super::base_comparison::BaseComparison;
 use super::block_tags::{BlockTags, TagKey, TagSecret};
 use super::digest_cache::DigestCache;
+use crate::block_buffer::BlockBuffer;
 use crate::client::Client;
 use crate::narrowed_source::apply_narrowing;
 use crate::narrowing::Narrowing;
@@ -99,7 +100,7 @@ impl PreparedUpdate {
         #[cfg(feature = "failpoints")]
         let statistics = fail::eval("client-understate-magnitude", |_| PartialStatistics::default()).or(statistics);
         let (digest, statistics) = (tree.get_root(), statistics.map(Into::into));
-        let update_dtype = source.get_narrowing().map(|narrowing| narrowing.dtype).unwrap_or_default();
+        let update_dtype = source.get_narrowing().map(|(narrowing, _)| narrowing.dtype).unwrap_or_default();
         let offer = Offer { weight, digest, statistics, update_dtype, has_content_proof: true, ..Offer::default() };
         #[cfg(feature = "failpoints")]
         let offer = Offer { has_content_proof: fail::eval("client-omit-content-proof", |_| ()).is_none(), ..offer };
@@ -196,23 +197,22 @@ pub(crate) async fn scan_update(
     let mut digests = vec![InputDigests::default(); geometry.slice_count as usize];
     let mut statistics = vec![PartialStatistics::default(); digests.len()];
     let mut tags = vec![Vec::new(); digests.len()];
-    let results = map_parallel(batches, move |(slice, blocks), worker| {
-        worker.buffer.resize(geometry.get_max_block_bytes(), 0);
+    let results = map_parallel(batches, move |(slice, blocks), _| {
         let (mut digests, mut statistics) = (Vec::with_capacity(blocks.len()), PartialStatistics::default());
         let mut tags = Vec::with_capacity(blocks.len());
         for block in blocks.clone() {
             let lanes = geometry.get_block_lanes(*slice, block);
             let range = geometry.get_input_range(lanes.clone());
-            let bytes = &mut worker.buffer[..get_length(&range)];
-            source.read_range(range.start, bytes)?;
-            match validate_update(&geometry, lanes.clone(), bytes, weight) {
+            let mut buffer = BlockBuffer::read_range(&source, range.clone())?;
+            let input = buffer.round_block(range);
+            match validate_update(&geometry, lanes.clone(), input.values, weight) {
                 Ok(block_statistics) => statistics = statistics.merge_statistics(block_statistics),
                 Err(lane) => return Ok(Err(lane)),
             }
-            digests.push(InputDigests::from_block(block, bytes));
-            tags.extend(key.as_ref().map(|key| key.compute_tag(*slice, block, bytes)));
+            digests.push(InputDigests::from_block(block, input.get_stored_bytes()));
+            tags.extend(key.as_ref().map(|key| key.compute_tag(*slice, block, input.get_stored_bytes())));
             if let Some(comparison) = &comparison {
-                comparison.add_lanes(*slice, lanes, bytes);
+                comparison.add_lanes(*slice, lanes, input.values);
             }
         }
         Ok(Ok((slice.0 as usize, digests, statistics, tags)))

@@ -16,6 +16,8 @@ use crate::narrow::GROUP_LENGTH;
 /// Up to this, a group is below `MAX_ROUNDED_MAGNITUDE` with either element type.
 const MAX_SCALE_EXPONENT: i32 = 94;
 const F16_MIN_NORMAL_EXPONENT: i32 = -14;
+/// A vector has one scale for each of this many groups. Choosing them singly would wait for a move to a scalar register.
+const BATCH_LENGTH: usize = 8;
 
 fn is_ordinary(scale_exponent: i32) -> bool {
     (MIN_UNSHIFTED_SCALE_EXPONENT..=MAX_SCALE_EXPONENT).contains(&scale_exponent)
@@ -27,58 +29,92 @@ fn broadcast_power(exponent: i32) -> __m256 {
     _mm256_castsi256_ps(_mm256_set1_epi32((EXPONENT_BIAS + exponent) << MANTISSA_BITS))
 }
 
-/// Returns the magnitudes and the exponent of their scale, which is not ordinary if the true one is not. Zeros get an ordinary one.
+/// Returns the largest magnitude of each group.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn measure_group(element_type: ElementType, values: [__m256i; 4]) -> ([__m256i; 4], i32) {
-    let magnitudes = values.map(|vector| _mm256_and_si256(vector, _mm256_set1_epi32(i32::MAX)));
-    let [first, second, third, fourth] = magnitudes;
-    let maxima = _mm256_max_epi32(_mm256_max_epi32(first, second), _mm256_max_epi32(third, fourth));
-    let maxima = _mm_max_epi32(_mm256_castsi256_si128(maxima), _mm256_extracti128_si256::<1>(maxima));
-    let maxima = _mm_max_epi32(maxima, _mm_shuffle_epi32::<0b01_00_11_10>(maxima));
-    let maximum = _mm_cvtsi128_si32(_mm_max_epi32(maxima, _mm_shuffle_epi32::<0b10_11_00_01>(maxima)));
-    let exponent = (maximum - element_type.max_value.to_bits() as i32 + MIN_NORMAL - 1) >> MANTISSA_BITS;
-    (magnitudes, if maximum == 0 { 0 } else { exponent })
-}
-
-#[target_feature(enable = "avx2,f16c")]
-pub(super) fn round_groups<const CODE_BYTES: usize>(groups: &mut [Group]) {
-    let element_type = get_element_type::<CODE_BYTES>();
-    let spacing_shift = _mm256_set1_epi32((MANTISSA_BITS - element_type.mantissa_bits) << MANTISSA_BITS);
-    for group in groups {
-        let mut values: [__m256i; 4] = cast(*group);
-        let (magnitudes, scale_exponent) = measure_group(element_type, values);
-        if !is_ordinary(scale_exponent) {
-            portable::round_groups::<CODE_BYTES>(std::slice::from_mut(group));
-            continue;
+fn find_max_magnitudes(batch: &[Group; BATCH_LENGTH]) -> __m256i {
+    let mut maxima = [_mm256_setzero_si256(); BATCH_LENGTH];
+    for (maximum, group) in maxima.iter_mut().zip(batch) {
+        for values in cast::<_, [__m256i; 4]>(*group) {
+            *maximum = _mm256_max_epi32(*maximum, _mm256_and_si256(values, _mm256_set1_epi32(i32::MAX)));
         }
-        let min_power = _mm256_castps_si256(broadcast_power(element_type.min_normal_exponent + scale_exponent));
-        for (value, magnitude) in values.iter_mut().zip(magnitudes) {
-            let power = _mm256_max_epi32(_mm256_and_si256(magnitude, _mm256_set1_epi32(-MIN_NORMAL)), min_power);
-            let offset = _mm256_castsi256_ps(_mm256_add_epi32(power, spacing_shift));
-            let rounded = _mm256_sub_ps(_mm256_add_ps(_mm256_castsi256_ps(magnitude), offset), offset);
-            *value = _mm256_or_si256(_mm256_xor_si256(*value, magnitude), _mm256_castps_si256(rounded));
-        }
-        *group = cast(values);
     }
+    let merge_pair =
+        |left, right| _mm256_max_epi32(_mm256_unpacklo_epi32(left, right), _mm256_unpackhi_epi32(left, right));
+    let merge_four = |first: usize| {
+        let (left, right) =
+            (merge_pair(maxima[first], maxima[first + 1]), merge_pair(maxima[first + 2], maxima[first + 3]));
+        _mm256_max_epi32(_mm256_unpacklo_epi64(left, right), _mm256_unpackhi_epi64(left, right))
+    };
+    let (low, high) = (merge_four(0), merge_four(4));
+    _mm256_max_epi32(_mm256_permute2x128_si256::<0x20>(low, high), _mm256_permute2x128_si256::<0x31>(low, high))
 }
 
-#[target_feature(enable = "avx2,f16c")]
-pub(super) fn encode_groups<const CODE_BYTES: usize>(groups: &[Group], output: &mut [u8]) {
-    let element_type = get_element_type::<CODE_BYTES>();
-    for (group, output) in groups.iter().zip(output.chunks_exact_mut(1 + CODE_BYTES)) {
-        let (_, scale_exponent) = measure_group(element_type, cast(*group));
-        if !is_ordinary(scale_exponent) {
-            portable::encode_groups::<CODE_BYTES>(std::slice::from_ref(group), output);
-            continue;
+/// Returns the exponents of the scales, which are not ordinary if the true ones are not. That of zeros is 0.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn choose_scale_exponents(element_type: ElementType, maxima: __m256i) -> __m256i {
+    let excess = _mm256_add_epi32(maxima, _mm256_set1_epi32(MIN_NORMAL - 1 - element_type.max_value.to_bits() as i32));
+    _mm256_andnot_si256(_mm256_cmpeq_epi32(maxima, _mm256_setzero_si256()), _mm256_srai_epi32::<MANTISSA_BITS>(excess))
+}
+
+/// Returns whether all `exponents` are ordinary, even if rounding lowers them by one.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn are_ordinary(exponents: __m256i) -> bool {
+    let is_above_min = _mm256_cmpgt_epi32(exponents, _mm256_set1_epi32(MIN_UNSHIFTED_SCALE_EXPONENT));
+    let is_above_max = _mm256_cmpgt_epi32(exponents, _mm256_set1_epi32(MAX_SCALE_EXPONENT));
+    _mm256_movemask_epi8(_mm256_andnot_si256(is_above_max, is_above_min)) == -1
+}
+
+/// Returns the bits of 2 to the power of each of `exponents` plus `offset`.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn compute_powers(exponents: __m256i, offset: i32) -> __m256i {
+    _mm256_slli_epi32::<MANTISSA_BITS>(_mm256_add_epi32(exponents, _mm256_set1_epi32(EXPONENT_BIAS + offset)))
+}
+
+/// `min_powers` has the smallest normal element times each value's scale.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn round_vector(element_type: ElementType, values: __m256i, min_powers: __m256i) -> __m256i {
+    let spacing_shift = _mm256_set1_epi32((MANTISSA_BITS - element_type.mantissa_bits) << MANTISSA_BITS);
+    let magnitudes = _mm256_and_si256(values, _mm256_set1_epi32(i32::MAX));
+    let powers = _mm256_max_epi32(_mm256_and_si256(magnitudes, _mm256_set1_epi32(-MIN_NORMAL)), min_powers);
+    let offsets = _mm256_castsi256_ps(_mm256_add_epi32(powers, spacing_shift));
+    let rounded = _mm256_sub_ps(_mm256_add_ps(_mm256_castsi256_ps(magnitudes), offsets), offsets);
+    _mm256_or_si256(_mm256_xor_si256(values, magnitudes), _mm256_castps_si256(rounded))
+}
+
+/// The scales of a batch of rounded groups.
+struct Scales {
+    codes: [i32; BATCH_LENGTH],
+    /// Each turns its group's values into the F16 numbers whose leading bits are the elements.
+    factors: [f32; BATCH_LENGTH],
+}
+
+impl Scales {
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn new(element_type: ElementType, exponents: __m256i) -> Self {
+        let negated = _mm256_sub_epi32(_mm256_setzero_si256(), exponents);
+        Self {
+            codes: cast(_mm256_sub_epi32(exponents, _mm256_set1_epi32(MIN_SCALE_EXPONENT))),
+            factors: cast(compute_powers(negated, F16_MIN_NORMAL_EXPONENT - element_type.min_normal_exponent)),
         }
-        let factor = broadcast_power(F16_MIN_NORMAL_EXPONENT - element_type.min_normal_exponent - scale_exponent);
-        let halves = cast::<_, [__m256; 4]>(*group)
-            .map(|values| _mm256_cvtps_ph::<_MM_FROUND_TO_NEAREST_INT>(_mm256_mul_ps(values, factor)));
-        let [low, high] = cast::<_, [__m256i; 2]>(halves).map(|halves| {
+    }
+
+    /// Writes the group at `index` of the batch, which has `values`, into the batch's `output`.
+    #[inline]
+    #[target_feature(enable = "avx2,f16c")]
+    fn encode_group<const CODE_BYTES: usize>(&self, index: usize, values: [__m256; 4], output: &mut [u8]) {
+        let (sign_bit, factor) =
+            (1 << (get_element_type::<CODE_BYTES>().bit_count - 1), _mm256_set1_ps(self.factors[index]));
+        let convert_vector = |values| _mm256_cvtps_ph::<_MM_FROUND_TO_NEAREST_INT>(_mm256_mul_ps(values, factor));
+        let encode_pair = |low, high| {
             // Moves the sign next to the exponent's bits, and then both to the lowest byte.
-            let signs =
-                _mm256_and_si256(_mm256_srai_epi16::<15>(halves), _mm256_set1_epi16(1 << (element_type.bit_count - 1)));
+            let halves = _mm256_set_m128i(convert_vector(high), convert_vector(low));
+            let signs = _mm256_and_si256(_mm256_srai_epi16::<15>(halves), _mm256_set1_epi16(sign_bit));
             let magnitudes = _mm256_add_epi16(halves, halves);
             let magnitudes = if CODE_BYTES == GROUP_LENGTH {
                 _mm256_srli_epi16::<8>(magnitudes)
@@ -86,15 +122,65 @@ pub(super) fn encode_groups<const CODE_BYTES: usize>(groups: &[Group], output: &
                 _mm256_srli_epi16::<10>(magnitudes)
             };
             _mm256_or_si256(signs, magnitudes)
-        });
-        let mut codes = _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packus_epi16(low, high));
+        };
+        // Packing interleaves the halves of its operands.
+        let mut codes = _mm256_packus_epi16(encode_pair(values[0], values[2]), encode_pair(values[1], values[3]));
         if CODE_BYTES < GROUP_LENGTH {
             let pairs = _mm256_maddubs_epi16(codes, _mm256_set1_epi16(0x1001));
             codes = _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packus_epi16(pairs, pairs));
         }
-        output[0] = (scale_exponent - MIN_SCALE_EXPONENT) as u8;
+        let output = &mut output[index * (1 + CODE_BYTES)..][..1 + CODE_BYTES];
+        output[0] = self.codes[index] as u8;
         output[1..].copy_from_slice(&cast::<_, [u8; GROUP_LENGTH]>(codes)[..CODE_BYTES]);
     }
+}
+
+#[target_feature(enable = "avx2,f16c")]
+pub(super) fn round_groups<const CODE_BYTES: usize>(groups: &mut [Group], mut output: Option<&mut [u8]>) {
+    let (element_type, (batches, remainder)) = (get_element_type::<CODE_BYTES>(), groups.as_chunks_mut());
+    for batch in batches {
+        let mut output = output.as_mut().and_then(|output| output.split_off_mut(..BATCH_LENGTH * (1 + CODE_BYTES)));
+        let maxima = find_max_magnitudes(batch);
+        let exponents = choose_scale_exponents(element_type, maxima);
+        if !are_ordinary(exponents) {
+            portable::round_groups::<CODE_BYTES>(batch, output);
+            continue;
+        }
+        let min_powers = compute_powers(exponents, element_type.min_normal_exponent);
+        // The encoding depends only on the rounded values, whose scale may be finer.
+        let rounded_maxima = round_vector(element_type, maxima, min_powers);
+        let scales = Scales::new(element_type, choose_scale_exponents(element_type, rounded_maxima));
+        let min_powers: [i32; BATCH_LENGTH] = cast(min_powers);
+        for (index, group) in batch.iter_mut().enumerate() {
+            let mut values: [__m256i; 4] = cast(*group);
+            for vector in &mut values {
+                *vector = round_vector(element_type, *vector, _mm256_set1_epi32(min_powers[index]));
+            }
+            *group = cast(values);
+            if let Some(output) = &mut output {
+                scales.encode_group::<CODE_BYTES>(index, cast(values), output);
+            }
+        }
+    }
+    portable::round_groups::<CODE_BYTES>(remainder, output);
+}
+
+#[target_feature(enable = "avx2,f16c")]
+pub(super) fn encode_groups<const CODE_BYTES: usize>(groups: &[Group], mut output: &mut [u8]) {
+    let (element_type, (batches, remainder)) = (get_element_type::<CODE_BYTES>(), groups.as_chunks());
+    for batch in batches {
+        let output = output.split_off_mut(..BATCH_LENGTH * (1 + CODE_BYTES)).expect("the output has every group");
+        let exponents = choose_scale_exponents(element_type, find_max_magnitudes(batch));
+        if !are_ordinary(exponents) {
+            portable::encode_groups::<CODE_BYTES>(batch, output);
+            continue;
+        }
+        let scales = Scales::new(element_type, exponents);
+        for (index, group) in batch.iter().enumerate() {
+            scales.encode_group::<CODE_BYTES>(index, cast(*group), output);
+        }
+    }
+    portable::encode_groups::<CODE_BYTES>(remainder, output);
 }
 
 /// Returns the elements as the leading bits of F16 numbers.

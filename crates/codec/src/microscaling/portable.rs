@@ -12,9 +12,9 @@ type Batch<T> = [[T; GROUP_LENGTH]; BATCH_LENGTH];
 const BATCH_LENGTH: usize = 32;
 
 #[inline(never)]
-pub(super) fn round_groups<const CODE_BYTES: usize>(groups: &mut [Group]) {
+pub(super) fn round_groups<const CODE_BYTES: usize>(groups: &mut [Group], output: Option<&mut [u8]>) {
     let element_type = get_element_type::<CODE_BYTES>();
-    for group in groups {
+    for group in &mut *groups {
         let max_magnitude = find_max_magnitude(group);
         let scale_exponent = element_type.choose_scale_exponent(max_magnitude);
         if scale_exponent < MIN_UNSHIFTED_SCALE_EXPONENT {
@@ -24,6 +24,9 @@ pub(super) fn round_groups<const CODE_BYTES: usize>(groups: &mut [Group]) {
         } else if max_magnitude <= MAX_ROUNDED_MAGNITUDE as i32 {
             element_type.round_group(group, scale_exponent);
         }
+    }
+    if let Some(output) = output {
+        encode_groups::<CODE_BYTES>(groups, output);
     }
 }
 
@@ -37,7 +40,9 @@ pub(super) fn encode_groups<const CODE_BYTES: usize>(groups: &[Group], output: &
             *half = load_upper_half(value);
         }
         for (index, group) in groups.iter().enumerate() {
-            let scale_exponent = element_type.choose_scale_exponent(find_max_magnitude(group));
+            let max_magnitude = find_max_magnitude(group);
+            // Zeros get a scale that the fast decoder takes.
+            let scale_exponent = if max_magnitude == 0 { 0 } else { element_type.choose_scale_exponent(max_magnitude) };
             if scale_exponent < MIN_UNSHIFTED_SCALE_EXPONENT {
                 let mut raised = *group;
                 raise_exponents(&mut raised);

@@ -134,14 +134,14 @@ fn decode_any_selection_of_rounded_values_exactly() {
 
 #[test]
 fn compress_bf16_and_sparse_groups_without_loss() {
-    let (mut random, mut plain, mut encoded) = (StdRng::seed_from_u64(6), Vec::new(), Vec::new());
+    let (mut random, mut plain) = (StdRng::seed_from_u64(6), Vec::new());
     for (dtype, density) in NARROW_DTYPES.into_iter().flat_map(|dtype| [1.0, 0.05].map(|density| (dtype, density))) {
         let mut draw_value = |_| if random.random_bool(density) { random.random_range(-1e-3..1e-3) } else { 0.0 };
         let block =
             [&[1, 2, 3], &round_to_bytes(dtype, &Vec::from_iter((0..20_001).map(&mut draw_value)))[..]].concat();
         let spans = [Span { dtype: UpdateDtype::F32, byte_count: 3 }, Span { dtype, byte_count: block.len() - 3 }];
         encode_spans(&block, spans, &mut plain);
-        compress_spans(&block, spans, &mut encoded);
+        let encoded = compress_spans(&plain).unwrap_or(plain.clone());
         let is_compressible = dtype == UpdateDtype::BF16 || density < 1.0;
         assert_eq!(4 * encoded.len() < 3 * plain.len(), is_compressible, "{dtype}: density={density}");
         let mut decoded = vec![0xff; block.len()];

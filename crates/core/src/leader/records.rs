@@ -125,6 +125,7 @@ pub(super) fn build_inclusion(
         site,
         weight: offer.weight,
         update_digest: offer.digest,
+        update_dtype: offer.update_dtype,
         base: round.get_member_base(site),
         committed_at_ms: round.ended_at_ms,
         result_digest: round.compute_result_digest().filter(|_| !round.is_hidden_from_sites),

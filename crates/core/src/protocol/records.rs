@@ -121,6 +121,9 @@ pub struct Inclusion {
     pub result_digest: Option<Digest>,
     /// What is needed to compute `update_digest` again.
     pub vector: Arc<VectorSpec>,
+    /// What the update was rounded to. `update_digest` covers its encoding.
+    #[serde(default, skip_serializing_if = "UpdateDtype::is_f32")]
+    pub update_dtype: UpdateDtype,
     /// `Model::compute_binding_digest`. Releases up to 0.3.0 did not sign it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub model_digest: Option<Digest>,
