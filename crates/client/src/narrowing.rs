@@ -3,11 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use shardfold_codec::{Span, UpdateDtype, encode_runs, round_spans};
+use shardfold_codec::{Span, UpdateDtype, round_spans};
 use shardfold_core::digest::Digest;
 use shardfold_core::geometry::get_length;
 use shardfold_core::layout::Layout;
-use shardfold_core::rebase::LaneMask;
 
 /// Which bytes of a model's updates are rounded, and to what.
 pub struct Narrowing {
@@ -93,23 +92,5 @@ impl Narrowing {
         let mut encoded = Vec::new();
         round_spans(block, self.list_spans(range), &mut encoded);
         (4 * encoded.len() <= 3 * block.len()).then_some(encoded)
-    }
-
-    /// Encodes `packed`, the lanes that `mask` selects from the block `range`. Returns `None` if the block has lanes that
-    /// are not rounded, or the result would not be shorter.
-    pub(crate) fn encode_lanes(&self, range: Range<u64>, mask: &LaneMask, packed: &[u8]) -> Option<Vec<u8>> {
-        let (mut run_lengths, mut end, mut encoded) = (Vec::new(), 0, Vec::new());
-        for Span { dtype, byte_count } in self.list_spans(range) {
-            if dtype.is_f32() {
-                return None;
-            }
-            let start = end;
-            end += byte_count as u64 / 4;
-            if dtype != UpdateDtype::BF16 {
-                mask.append_run_lengths(start..end, &mut run_lengths);
-            }
-        }
-        encode_runs(self.dtype, packed, &run_lengths, &mut encoded);
-        (encoded.len() < packed.len()).then_some(encoded)
     }
 }

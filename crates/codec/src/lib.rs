@@ -22,7 +22,7 @@ use std::cell::RefCell;
 use serde::{Deserialize, Serialize};
 
 use crate::difference::Difference;
-pub use crate::narrow::{Span, UpdateDtype, compress_spans, encode_runs, encode_spans, round_spans};
+pub use crate::narrow::{Span, UpdateDtype, compress_spans, encode_spans, round_spans, select_lanes};
 use crate::trimmed::Trimmed;
 
 /// About this many values of a block choose its codec.
@@ -57,7 +57,7 @@ pub enum Codec {
     Difference(Format),
     /// Float32 values without their trailing zero bits.
     Trimmed,
-    /// The output of `encode_spans`, `compress_spans` or `encode_runs`. Only a round with a narrow `UpdateDtype` has it,
+    /// The output of `encode_spans`, `compress_spans` or `select_lanes`. Only a round with a narrow `UpdateDtype` has it,
     /// which needs feature version 7.
     Narrow,
 }

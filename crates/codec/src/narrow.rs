@@ -14,7 +14,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use self::runs::decode_runs;
-pub use self::runs::encode_runs;
+pub use self::runs::select_lanes;
 use crate::microscaling::{decode_groups, encode_groups, round_groups};
 use crate::{DecodeError, Format, entropy, planes, run_with_scratch, take_bytes};
 

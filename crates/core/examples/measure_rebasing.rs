@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use shardfold_codec::{Codec, UpdateDtype, decode_block, encode_runs};
+use shardfold_codec::{Codec, Span, UpdateDtype, decode_block, encode_spans, select_lanes};
 use shardfold_core::arithmetic::{Weighting, add_updates};
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
 use shardfold_core::layout::{LaneType, Segment};
@@ -55,19 +55,17 @@ fn rebase_inputs(geometry: &Geometry, upstream: &[f32], inputs: &[(&[u8], Weight
     for (masked, inputs) in results.iter().zip(inputs.chunks(SEGMENT_SITE_COUNT)) {
         let resend_lanes = |&(bytes, weighting): &(&[u8], Weighting)| {
             // A site has just read and checked the block.
-            let bytes = &bytes.to_vec();
-            let (mut packed, mut encoded) =
-                (timer.time_stage("5 pack, on a site", || masked.mask.pack_lanes(geometry, LANES, bytes)), Vec::new());
-            timer.time_stage("6 encode lanes, on a site", || {
-                let mut run_lengths = Vec::new();
-                masked.mask.append_run_lengths(LANES, &mut run_lengths);
-                encode_runs(DTYPE, &packed, &run_lengths, &mut encoded)
-            });
-            timer.time_stage("7 decode lanes", || decode_block(Codec::Narrow, &encoded, None, &mut packed)).unwrap();
+            let mut stored = Vec::new();
+            encode_spans(bytes, [Span { dtype: DTYPE, byte_count: bytes.len() }], &mut stored);
+            let selection =
+                timer.time_stage("5 select lanes, on a site", || select_lanes(&stored, masked.mask.get_bytes()));
+            let (encoded, length) = selection.unwrap_or_default();
+            let mut packed = vec![0; length];
+            timer.time_stage("6 decode lanes", || decode_block(Codec::Narrow, &encoded, None, &mut packed)).unwrap();
             (packed, weighting)
         };
         let packed: Vec<_> = inputs.iter().map(resend_lanes).collect();
-        assert!(timer.time_stage("8 add lanes", || masked.add_packed_lanes(geometry, LANES, &mut totals, &packed)));
+        assert!(timer.time_stage("7 add lanes", || masked.add_packed_lanes(geometry, LANES, &mut totals, &packed)));
         masked_count += masked.mask.count_lanes(LANES);
     }
     assert!(totals == expected);

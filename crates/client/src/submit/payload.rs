@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::time::Instant;
 
-use shardfold_codec::{Codec, Format, compress_spans};
+use shardfold_codec::{Codec, Format, compress_spans, select_lanes};
 use shardfold_core::digest::{SliceChecksum, SliceProof, hash_block};
 use shardfold_core::error::Error;
 use shardfold_core::ids::SliceIndex;
@@ -210,17 +210,15 @@ impl<'a> PayloadSender<'a> {
         let input = self.check_block(&mut buffer, slice, block).await?;
         let checksum = SliceChecksum::from_block(block, input.get_stored_bytes());
         let content_hash = (!omits_content_hash).then(|| hash_block(input.get_stored_bytes()));
-        let packed = mask.pack_lanes(geometry, lanes, input.values);
-        drop(input);
+        let (bytes, decoded_length) = match input.narrow_bytes.and_then(|bytes| select_lanes(&bytes, mask.get_bytes()))
+        {
+            Some((bytes, decoded_length)) => (bytes, Some(decoded_length as u32)),
+            None => (mask.pack_lanes(geometry, lanes, input.values), None),
+        };
         drop(buffer);
-        let (narrowing, range) =
-            (self.session.update.source.get_narrowing(), self.get_input_range(slice, block..block + 1));
-        let narrowed = narrowing.and_then(|(narrowing, _)| narrowing.encode_lanes(range, mask, &packed));
-        let (bytes, decoded_length) =
-            (narrowed.as_ref().unwrap_or(&packed), narrowed.as_ref().map(|_| packed.len() as u32));
         let length = bytes.len() as u32;
         let reply = UploadReply::Lanes { slice, block, length, checksum, content_hash, decoded_length };
-        self.send_reply(&reply, bytes, packed.len()).await
+        self.send_reply(&reply, &bytes, decoded_length.unwrap_or(length) as usize).await
     }
 
     /// `bytes` decode to `payload_bytes`.

@@ -106,20 +106,33 @@ fn decode_any_part_of_rounded_values_exactly() {
 
 #[test]
 fn decode_any_selection_of_rounded_values_exactly() {
-    let (mut random, mut encoded) = (StdRng::seed_from_u64(4), Vec::new());
+    let (mut random, mut stored) = (StdRng::seed_from_u64(4), Vec::new());
     for dtype in NARROW_DTYPES.into_iter().cycle().take(600) {
-        let values: Vec<_> = (0..100).flat_map(|_| generate_values(&mut random)).collect();
-        let (density, mut selected, mut run_lengths) =
-            (random.random_range(0..=10) as f64 / 10.0, Vec::new(), Vec::new());
-        for group in round_to_bytes(dtype, &values).chunks(GROUP_BYTES) {
-            let run: Vec<_> = group.chunks(4).filter(|_| random.random_bool(density)).collect();
-            run_lengths.extend((!run.is_empty()).then_some(run.len() as u8));
-            selected.extend(run.concat());
-        }
-        if selected.is_empty() {
+        let mut values: Vec<_> = (0..200).flat_map(|_| generate_values(&mut random)).collect();
+        let has_tiny_values = random.random_bool(0.3);
+        values.retain(|value| has_tiny_values || *value == 0.0 || value.abs() > 1e-28);
+        let (rounded, density) = (round_to_bytes(dtype, &values), random.random_range(0..=10) as f64 / 10.0);
+        let block = &rounded[4 * random.random_range(0..GROUP_LENGTH)..];
+        let head_bytes = GROUP_BYTES - (rounded.len() - block.len());
+        encode_spans(
+            block,
+            [head_bytes, block.len() - head_bytes].map(|byte_count| Span { dtype, byte_count }),
+            &mut stored,
+        );
+        // The mask may end before or after the block.
+        let flags =
+            Vec::from_iter((0..block.len() / 4 + random.random_range(0..80) - 40).map(|_| random.random_bool(density)));
+        let mask = Vec::from_iter(
+            flags.chunks(8).map(|flags| flags.iter().rfold(0, |byte, &flag| byte << 1 | u8::from(flag))),
+        );
+        let selected = Vec::from_iter(
+            block.chunks(4).zip(&flags).filter(|(_, flag)| **flag).flat_map(|(value, _)| value.to_vec()),
+        );
+        let Some((encoded, decoded_length)) = select_lanes(&stored, &mask) else {
+            assert!(selected.is_empty() || has_tiny_values && dtype != UpdateDtype::BF16, "{dtype}: density={density}");
             continue;
-        }
-        encode_runs(dtype, &selected, &run_lengths, &mut encoded);
+        };
+        assert_eq!(decoded_length, selected.len(), "{dtype}");
         let mut decoded = vec![0xff; selected.len()];
         decode_block(Codec::Narrow, &encoded, None, &mut decoded).unwrap();
         assert_eq!(decoded, selected, "{dtype}");

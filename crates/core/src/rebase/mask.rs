@@ -18,6 +18,10 @@ impl LaneMask {
         Self(flags.as_chunks().0.iter().map(pack_flags).collect())
     }
 
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     /// Returns the size of the mask itself.
     pub fn get_byte_count(&self) -> usize {
         self.0.len()
@@ -26,12 +30,7 @@ impl LaneMask {
     /// Returns the bits of the lanes from `64 * index` on.
     #[inline(always)]
     fn get_word(&self, index: usize) -> u64 {
-        self.load_bits(8 * index)
-    }
-
-    #[inline(always)]
-    fn load_bits(&self, byte_offset: usize) -> u64 {
-        let bytes = self.0.get(byte_offset..).unwrap_or_default();
+        let bytes = self.0.get(8 * index..).unwrap_or_default();
         match bytes.first_chunk() {
             Some(bytes) => u64::from_le_bytes(*bytes),
             None => bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
@@ -55,11 +54,6 @@ impl LaneMask {
     /// Returns how many of `lanes`, which count from the start of the block, are selected.
     pub fn count_lanes(&self, lanes: Range<u64>) -> usize {
         count_set_bits(self, lanes)
-    }
-
-    /// Appends the count of the selected lanes in each 32 of `lanes` that have any.
-    pub fn append_run_lengths(&self, lanes: Range<u64>, run_lengths: &mut Vec<u8>) {
-        append_run_lengths(self, lanes, run_lengths)
     }
 
     /// Returns the length of `pack_lanes`'s result.
@@ -89,19 +83,6 @@ fn count_set_bits(mask: &LaneMask, lanes: Range<u64>) -> usize {
         count += mask.get_word(index as usize).count_ones();
     }
     (count - count_lower_bits(start)) as usize
-}
-
-#[multiversion::multiversion(targets("x86_64+popcnt+bmi2"))]
-fn append_run_lengths(mask: &LaneMask, lanes: Range<u64>, run_lengths: &mut Vec<u8>) {
-    const GROUP_LENGTH: usize = 32;
-    let (start, end, mut run_count) = (lanes.start as usize, lanes.end as usize, run_lengths.len());
-    run_lengths.resize(run_count + (end - start).div_ceil(GROUP_LENGTH), 0);
-    for first in (start..end).step_by(GROUP_LENGTH) {
-        let bits = mask.load_bits(first / 8) >> (first % 8) & !(u64::MAX << GROUP_LENGTH.min(end - first));
-        run_lengths[run_count] = bits.count_ones() as u8;
-        run_count += usize::from(bits != 0);
-    }
-    run_lengths.truncate(run_count);
 }
 
 /// Writes several entries for each loop iteration, since a loop over a word's set bits ends with a mispredicted branch.
