@@ -22,7 +22,7 @@ use std::cell::RefCell;
 use serde::{Deserialize, Serialize};
 
 use crate::difference::Difference;
-pub use crate::narrow::{Span, UpdateDtype, compress_spans, encode_spans, round_spans, select_lanes};
+pub use crate::narrow::{Span, SpanReader, UpdateDtype, compress_spans, decompress_spans, encode_spans, round_spans, select_lanes};
 use crate::trimmed::Trimmed;
 
 /// About this many values of a block choose its codec.

@@ -4,6 +4,7 @@
 //! `u32`, and its groups, of which the last is padded with zeros. They may be entropy-coded.
 //! journal/narrow-updates.md has the alternatives.
 
+mod reader;
 mod runs;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::reader::{SpanReader, decompress_spans};
 use self::runs::decode_runs;
 pub use self::runs::select_lanes;
 use crate::microscaling::{decode_groups, encode_groups, round_groups};

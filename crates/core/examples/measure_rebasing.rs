@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shardfold_codec::{Codec, Span, UpdateDtype, decode_block, encode_spans, select_lanes};
-use shardfold_core::arithmetic::{Weighting, add_updates};
+use shardfold_core::arithmetic::Weighting;
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
+use shardfold_core::input_block::{InputBlock, add_blocks};
 use shardfold_core::layout::{LaneType, Segment};
 use shardfold_core::rebase::{decode_summary, encode_summary, rebase_summaries, summarize_inputs};
 
@@ -39,14 +40,19 @@ fn rebase_inputs(geometry: &Geometry, upstream: &[f32], inputs: &[(&[u8], Weight
         let guess_upstream = |offset: usize, _: &[f32], _: &[f32], guesses: &mut [f32]| {
             guesses.copy_from_slice(&expected[offset..][..guesses.len()])
         };
-        let summarize = || summarize_inputs(geometry, LANES, inputs, guess_upstream, &mut words, &mut exponents);
+        let mut stored = vec![Vec::new(); inputs.len()];
+        for (stored, (bytes, _)) in stored.iter_mut().zip(inputs) {
+            encode_spans(bytes, [Span { dtype: DTYPE, byte_count: bytes.len() }], stored);
+        }
+        let blocks = stored.iter().map(|stored| InputBlock::new(stored, 4 * LANE_COUNT).unwrap());
+        let mut inputs = Vec::from_iter(blocks.zip(inputs.iter().map(|(_, weighting)| *weighting)));
+        let summarize =
+            || summarize_inputs(geometry, LANES, &mut inputs.clone(), guess_upstream, &mut words, &mut exponents);
         timer.time_stage("1 summarize", summarize).unwrap();
         let encoded = timer.time_stage("2 encode summary", || encode_summary(&mut words, &exponents));
         timer.time_stage("3 decode summary", || decode_summary(&encoded, &mut words, &mut exponents)).unwrap();
         summaries.push((words, exponents));
-        timer
-            .time_stage("0 add, instead", || add_updates(geometry, LANES, &mut expected, inputs, false, None))
-            .unwrap();
+        timer.time_stage("0 add, instead", || add_blocks(geometry, LANES, &mut expected, &mut inputs, false)).unwrap();
     }
     let summaries =
         Vec::from_iter(summaries.iter().map(|(words, exponents)| (&words[..], &exponents[..], SEGMENT_SITE_COUNT)));

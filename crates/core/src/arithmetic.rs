@@ -18,7 +18,7 @@ const MAX_PRODUCT_BITS: i32 = (127 + 100) << 23;
 const ACCUMULATOR_COUNT: usize = 64;
 /// How many inputs one pass over the totals adds. Inputs have usually left the caches, and a core reads several streams
 /// from memory twice as fast as one. journal/upload-cpu.md has the measurements.
-const STREAM_COUNT: usize = 4;
+pub(crate) const STREAM_COUNT: usize = 4;
 
 /// A site's weight, and the largest `|weight * value|` that its update may have.
 #[derive(Clone, Copy, Debug)]

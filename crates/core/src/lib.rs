@@ -17,6 +17,7 @@ pub mod geometry;
 mod half_float;
 pub mod identity;
 pub mod ids;
+pub mod input_block;
 pub mod layout;
 pub mod leader;
 pub mod metrics;

@@ -37,6 +37,10 @@ impl BlockWriter {
         self.filled_count == block.len()
     }
 
+    pub fn get_bytes(&self) -> &[u8] {
+        self.buffer.get_bytes()
+    }
+
     /// `decode` writes the whole block.
     pub fn decode_block(&mut self, decode: impl FnOnce(&mut [u8]) -> io::Result<()>) -> io::Result<()> {
         let block = self.buffer.get_bytes_mut();

@@ -54,9 +54,12 @@ impl BatchReader<'_> {
                 uploads.received_bytes.fetch_add(payload_bytes as u64, Ordering::Relaxed);
             }
             for reply in &mut batch.replies[decoded_count..] {
-                batch.saved_bytes += upload.decode_reply(reply).await?;
-                if let Reply::Payload(_, Payload::Block(block, _)) = reply {
-                    upload.requested_bytes.fetch_sub(block.get_bytes().len() as isize, Ordering::Relaxed);
+                if let Some((wire_bytes, block_bytes)) = upload.decode_reply(reply).await? {
+                    if wire_bytes < block_bytes {
+                        batch.saved_bytes += block_bytes - wire_bytes;
+                        uploads.record_saved_bytes(block_bytes - wire_bytes);
+                    }
+                    upload.requested_bytes.fetch_sub(block_bytes as isize, Ordering::Relaxed);
                     self.wire_fraction = batch.wire_bytes as f64 / (batch.wire_bytes + batch.saved_bytes) as f64;
                 }
             }
@@ -108,7 +111,9 @@ impl Upload<'_> {
             // Blocks that stay in the caches are added at once.
             let may_defer = pool.exceeds_cache() && !reader.lock().is_striped();
             let deliver_replies = |live: &mut LiveRound| {
-                if !live.stall_counts.is_empty() && replies.iter().any(|reply| matches!(reply, Reply::Payload(..))) {
+                if !live.stall_counts.is_empty()
+                    && replies.iter().any(|reply| matches!(reply, Reply::Payload(..) | Reply::Narrow(..)))
+                {
                     live.stall_counts.remove(&self.site);
                 }
                 batches.batch_bytes =
@@ -123,9 +128,15 @@ impl Upload<'_> {
         }
     }
 
-    /// Replaces an encoded block by its payload. Returns the bytes that its encoding saved.
-    async fn decode_reply(&self, reply: &mut Reply) -> io::Result<usize> {
-        let &mut Reply::Encoded(row, (codec, checksum), ref encoded, block_bytes) = reply else { return Ok(0) };
+    /// Replaces an encoded block by its payload. Returns the length of any block on the wire, and without an encoding.
+    async fn decode_reply(&self, reply: &mut Reply) -> io::Result<Option<(usize, usize)>> {
+        let &mut Reply::Encoded(row, (codec, checksum), ref encoded, block_bytes) = reply else {
+            return Ok(match *reply {
+                Reply::Payload(_, Payload::Block(ref block, _)) => Some([block.get_bytes().len(); 2].into()),
+                Reply::Narrow(_, _, wire_bytes, block_bytes) => Some((wire_bytes, block_bytes)),
+                _ => None,
+            });
+        };
         let (uploads, encoded) = (&self.node.uploads, encoded.get_bytes());
         let reference = match checksum {
             Some(checksum) => Some(self.decoder.load_reference(row, checksum, block_bytes, &uploads.block_pool).await?),
@@ -134,17 +145,16 @@ impl Upload<'_> {
         let reference = reference.as_ref().map(|(buffer, _)| buffer.get_bytes());
         let mut writer = BlockWriter::new(&uploads.block_pool, block_bytes);
         writer.decode_block(|output| Ok(decode_block(codec, encoded, reference, output)?))?;
-        let saved_bytes = block_bytes - encoded.len();
-        uploads.record_saved_bytes(saved_bytes);
+        let wire_bytes = encoded.len();
         *reply = Reply::Payload(row, writer.into_payload(row.block));
-        Ok(saved_bytes)
+        Ok(Some((wire_bytes, block_bytes)))
     }
 
     fn deliver_replies(&self, fold: &mut RoundFold<Block>, replies: Vec<Reply>) -> io::Result<()> {
         let now = self.node.uploads.get_time();
         for reply in replies {
             match reply {
-                Reply::Payload(row, payload) => {
+                Reply::Payload(row, payload) | Reply::Narrow(row, payload, ..) => {
                     if !fold.handle_payload(self.site, row, payload, now) {
                         return Err(build_protocol_error(format!("this payload of {row:?} was not requested next")));
                     }

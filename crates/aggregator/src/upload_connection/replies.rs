@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use shardfold_codec::{Codec, decode_block};
+use shardfold_codec::{Codec, SpanReader, decode_block, decompress_spans};
 use shardfold_core::digest::{ContentHashes, SliceProof};
 use shardfold_core::fold::{BlockDigests, Payload, RowAddress};
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::SliceIndex;
+use shardfold_core::pooled_buffer::PooledBuffer;
 use shardfold_core::protocol::data::UploadReply;
 use shardfold_transport::FrameDecoder;
 
@@ -21,6 +22,8 @@ pub enum Reply {
     Payload(RowAddress, Payload<Block>),
     /// The codec with the checksum of its reference, the encoded bytes, and the block's length.
     Encoded(RowAddress, (Codec, Option<u64>), Buffer, usize),
+    /// The block's length on the wire, and as float32.
+    Narrow(RowAddress, Payload<Block>, usize, usize),
     Proof(SliceIndex, SliceProof),
     ContentHashes(ContentHashes),
     Pong,
@@ -34,6 +37,8 @@ enum PartialPayload {
         writer: Option<BlockWriter>,
     },
     Encoded(RowAddress, (Codec, Option<u64>), Buffer),
+    /// A block in `Codec::Narrow`, which the pool keeps in that form.
+    Narrow(RowAddress, BlockWriter),
     /// The last field is the decoded length of narrow lanes.
     Lanes(RowAddress, Vec<u8>, BlockDigests, Option<usize>),
 }
@@ -123,8 +128,13 @@ impl<'a> ReplyParser<'a> {
             }
             UploadReply::EncodedBlock { slice, block, codec, length, reference } => {
                 self.take_credit(1)?;
-                let buffer = self.pool.take_buffer(self.check_length(slice, block, length)?);
-                return Ok(Some(PartialPayload::Encoded(RowAddress { slice, block }, (codec, reference), buffer)));
+                // The fold tells a narrow block from a raw one by its length.
+                let length = self.check_length(slice, block, length.saturating_add(1))? - 1;
+                let row = RowAddress { slice, block };
+                return Ok(Some(match codec {
+                    Codec::Narrow => PartialPayload::Narrow(row, BlockWriter::new(self.pool, length)),
+                    _ => PartialPayload::Encoded(row, (codec, reference), self.pool.take_buffer(length)),
+                }));
             }
             UploadReply::Lanes { slice, block, length, checksum, content_hash, decoded_length } => {
                 self.take_credit(1)?;
@@ -146,6 +156,19 @@ impl<'a> ReplyParser<'a> {
         result.map(drop).map_err(|credit| build_protocol_error(format!("{count} payloads exceed credit={credit}")))
     }
 
+    /// Returns the stored form of a complete narrow block, which has no entropy code.
+    fn expand_spans(&self, received: BlockWriter, block_bytes: usize) -> io::Result<BlockWriter> {
+        if SpanReader::new(received.get_bytes(), block_bytes).is_ok() {
+            return Ok(received);
+        }
+        let mut spans = PooledBuffer::new(block_bytes - 1);
+        let length = decompress_spans(received.get_bytes(), block_bytes, &mut spans)?;
+        drop(received);
+        let mut writer = BlockWriter::new(self.pool, length);
+        writer.append_bytes(&mut &spans[..length]);
+        Ok(writer)
+    }
+
     /// Returns what is still missing of the reply.
     fn fill_payload(
         &mut self,
@@ -155,7 +178,9 @@ impl<'a> ReplyParser<'a> {
     ) -> io::Result<Option<PartialPayload>> {
         let length = bytes.len();
         let is_complete = match &mut partial {
-            PartialPayload::Blocks { writer: Some(writer), .. } => writer.append_bytes(bytes),
+            PartialPayload::Blocks { writer: Some(writer), .. } | PartialPayload::Narrow(_, writer) => {
+                writer.append_bytes(bytes)
+            }
             PartialPayload::Blocks { slice, blocks, writer } => {
                 let block_bytes = self.get_block_bytes(*slice, blocks.start)?;
                 writer.insert(BlockWriter::new(self.pool, block_bytes)).append_bytes(bytes)
@@ -176,6 +201,11 @@ impl<'a> ReplyParser<'a> {
             }
             PartialPayload::Encoded(row, coding, buffer) => {
                 replies.push(Reply::Encoded(row, coding, buffer, self.get_block_bytes(row.slice, row.block)?))
+            }
+            PartialPayload::Narrow(row, writer) => {
+                let (block_bytes, wire_bytes) = (self.get_block_bytes(row.slice, row.block)?, writer.get_bytes().len());
+                let writer = self.expand_spans(writer, block_bytes)?;
+                replies.push(Reply::Narrow(row, writer.into_payload(row.block), wire_bytes, block_bytes));
             }
             PartialPayload::Lanes(row, mut lanes, digests, decoded_length) => {
                 if let Some(length) = decoded_length {

@@ -6,8 +6,8 @@ use super::Context;
 use super::action::Action;
 use super::estimate::Estimates;
 use super::intake::Intake;
-use super::job::FoldJob;
-use super::log::SummaryEntry;
+use super::job::{BlockBuffer, FoldJob};
+use super::log::{LogEntry, LogKey};
 use super::memory::{ROW_BLOCK_COUNT, SUMMARY_BLOCK_COUNT};
 use super::rows::Row;
 use super::scheduler::Grants;
@@ -49,7 +49,7 @@ impl Admission {
     }
 
     /// Earlier passes get memory first.
-    pub fn start_rows<B: Clone>(&mut self, context: &mut Context<B>, sums: &mut Sums<B>, intake: &mut Intake<B>) {
+    pub fn start_rows<B: BlockBuffer>(&mut self, context: &mut Context<B>, sums: &mut Sums<B>, intake: &mut Intake<B>) {
         while let Some(group_index) = self.starved_groups.pop_first()
             && self.advance_pass(context, sums, intake, group_index)
         {}
@@ -59,7 +59,7 @@ impl Admission {
     }
 
     /// Returns false if the pass lacks memory.
-    fn advance_pass<B: Clone>(
+    fn advance_pass<B: BlockBuffer>(
         &mut self,
         context: &mut Context<B>,
         sums: &mut Sums<B>,
@@ -78,22 +78,22 @@ impl Admission {
     }
 
     /// Returns the segment's summary of `row`, or `None` if its stream has the inputs.
-    fn find_row_source<B: Clone>(
+    fn find_row_source<B: BlockBuffer>(
         context: &Context<B>,
         intake: &Intake<B>,
         index: usize,
         row: Row,
-    ) -> Result<Option<SummaryEntry>, WaitReason> {
+    ) -> Result<Option<LogEntry>, WaitReason> {
         let (stream, is_written) = (&intake.streams[index], |address| context.log.is_written(address));
         if let Some((_, inputs)) = stream.get_complete_row().filter(|(first_row, _)| *first_row == row) {
             let mut addresses = inputs.filter_map(|input| input.get_log_address());
             return check_condition(addresses.all(is_written), WaitReason::LogWrite).map(|()| None);
         }
-        let entry = context.log.find_summary(stream.id, row).ok_or(WaitReason::Pending)?;
+        let entry = context.log.find_entry(LogKey::Summaries(stream.id), row).ok_or(WaitReason::Pending)?;
         check_condition(is_written(entry.address), WaitReason::LogWrite).map(|()| Some(entry))
     }
 
-    fn start_sum_row<B: Clone>(
+    fn start_sum_row<B: BlockBuffer>(
         &mut self,
         context: &mut Context<B>,
         sums: &mut Sums<B>,
@@ -152,7 +152,7 @@ impl Admission {
         Ok(())
     }
 
-    fn start_summary<B: Clone>(
+    fn start_summary<B: BlockBuffer>(
         &mut self,
         context: &mut Context<B>,
         intake: &mut Intake<B>,

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::job::{Input, Source};
+use super::job::{BlockBuffer, Input, Source};
 use super::log::LogKey;
 use super::passes::SegmentId;
 use super::rows::{Row, RowSet};
@@ -25,7 +25,7 @@ pub(super) struct Intake<B> {
     refill_queue: VecDeque<usize>,
 }
 
-impl<B: Clone> Intake<B> {
+impl<B: BlockBuffer> Intake<B> {
     pub fn new() -> Self {
         let (streams, unsummed_rows, owned_rows, refill_queue) = Default::default();
         Self { streams, unsummed_rows, owned_rows, refill_queue }
@@ -166,13 +166,14 @@ impl<B: Clone> Intake<B> {
         context: &mut Context<B>,
         grants: &Grants,
         (site_index, row): (usize, Row),
-        (buffer, length, checksum): (B, usize, SliceChecksum),
+        (buffer, block_bytes, checksum): (B, usize, SliceChecksum),
     ) {
         let Context { chain, sites, log, memory, limits, now, .. } = context;
         let (index, position) = chain.locate_site(site_index);
         let (segment, stream, state) =
             (&chain.segments[index], &mut self.streams[index], &mut sites.states[site_index]);
-        let key = LogKey::Inputs(state.id);
+        let (key, length) = (LogKey::Inputs(state.id), buffer.get_bytes().len());
+        log.record_block(length, block_bytes);
         let is_probe = state.received_count <= state.probe_block_count;
         if is_probe && !stream.is_probing(state) {
             (state.probe_block_count, state.unrequested_start) = (0, 0);
@@ -191,7 +192,7 @@ impl<B: Clone> Intake<B> {
             {
                 log.append_entry(
                     (key, row),
-                    [(buffer.clone(), length)],
+                    ([(buffer.clone(), length)], length < block_bytes),
                     memory.buffers.reserve_blocks(1),
                     (memory, *now),
                 );
@@ -203,7 +204,7 @@ impl<B: Clone> Intake<B> {
         } else {
             let reservation = state.credit.split_blocks(1);
             if can_append() {
-                log.append_entry((key, row), [(buffer, length)], reservation, (memory, *now));
+                log.append_entry((key, row), ([(buffer, length)], length < block_bytes), reservation, (memory, *now));
             }
         }
         if is_probe || grants.windows[site_index].prefetch_count > 0 {

@@ -12,10 +12,11 @@ use super::passes::Segment;
 use super::rows::Row;
 use super::sites::{LaneRequest, SiteState};
 use super::slice::Contribution;
-use crate::arithmetic::{InvalidLane, Weighting, add_updates, validate_update, write_mean};
+use crate::arithmetic::{InvalidLane, Weighting, write_mean};
 use crate::digest::{Digest, SliceChecksum, hash_block};
 use crate::geometry::{Geometry, get_length};
 use crate::ids::SiteId;
+use crate::input_block::{InputBlock, add_blocks};
 use crate::rebase::{MaskedSummary, decode_summary, encode_summary, rebase_summaries, summarize_inputs};
 
 /// See `summarize_inputs`.
@@ -43,7 +44,7 @@ pub struct BlockDigests {
     pub content_hash: Option<Digest>,
 }
 
-/// One block of one site.
+/// One block of one site, in the stored form of `InputBlock`.
 #[derive(Clone, Debug)]
 pub struct Input<B> {
     pub arrived_at: Duration,
@@ -211,9 +212,10 @@ impl<B> Input<B> {
 }
 
 impl<B: BlockBuffer> Input<B> {
-    fn get_bytes(&self) -> Result<&[u8], BadInput> {
-        let build_error = || BadInput { site: self.site, cause: "the spool is unreadable".into(), is_spooled: true };
-        self.source.get_bytes().ok_or_else(build_error)
+    fn open_block(&self, block_bytes: usize) -> Result<(InputBlock<'_>, Weighting), BadInput> {
+        let build_error = |cause| BadInput { site: self.site, cause, is_spooled: self.checksum.is_none() };
+        let stored = self.source.get_bytes().ok_or_else(|| build_error("the spool is unreadable".into()))?;
+        Ok((InputBlock::new(stored, block_bytes).map_err(|error| build_error(error.to_string()))?, self.weighting))
     }
 
     fn compute_digests(&self, block: u32) -> BlockDigests {
@@ -280,8 +282,13 @@ impl<B: BlockBuffer> FoldJob<B> {
         FoldOutcome { row: self.row, address: self.address, summary, step, memory }
     }
 
-    fn list_inputs(&self) -> Result<Vec<(&[u8], Weighting)>, BadInput> {
-        self.inputs.iter().map(|input| Ok((input.get_bytes()?, input.weighting))).collect()
+    fn open_inputs(
+        &self,
+        geometry: &Geometry,
+        lanes: &Range<u64>,
+    ) -> Result<Vec<(InputBlock<'_>, Weighting)>, BadInput> {
+        let block_bytes = get_length(&geometry.get_input_range(lanes.clone()));
+        self.inputs.iter().map(|input| input.open_block(block_bytes)).collect()
     }
 
     fn compute_summary(
@@ -295,12 +302,12 @@ impl<B: BlockBuffer> FoldJob<B> {
         let lane_count = get_length(&lanes);
         let mut buffers = [4 * lane_count, lane_count].map(|length| (allocate(length), length));
         let [words, exponents] = buffers.each_mut().map(|(buffer, _)| buffer.get_bytes_mut());
-        let inputs = self.list_inputs()?;
+        let mut inputs = self.open_inputs(geometry, &lanes)?;
         let mut summarize = |estimate_upstream: &mut UpstreamEstimator| {
             summarize_inputs(
                 geometry,
                 lanes.clone(),
-                &inputs,
+                &mut inputs,
                 estimate_upstream,
                 bytemuck::cast_slice_mut(words),
                 exponents,
@@ -383,20 +390,23 @@ impl<B: BlockBuffer> FoldJob<B> {
         let detail = match operation {
             Operation::Add(segment) => {
                 let starts = sample_lanes(totals).into_iter();
-                let inputs = self.list_inputs().map_err(Failure::Input)?;
-                add_updates(geometry, lanes.clone(), totals, &inputs, has_lowest_site, None)
+                let inputs = self.open_inputs(geometry, &lanes).map_err(Failure::Input)?;
+                add_blocks(geometry, lanes.clone(), totals, &mut inputs.clone(), has_lowest_site)
                     .map_err(|(index, lane)| Failure::Input(self.inputs[index].reject_lane(lane)))?;
                 record_totals(totals, &segment);
                 let masked_fraction = compute_crossing_fraction(starts, sample_lanes(totals).into_iter());
-                let sum_squares = |bytes| validate_update(geometry, lanes.clone(), bytes, 1).ok();
-                let describe_input = |((input, &digests), &(bytes, _)): ((&Input<B>, _), _)| Contribution {
-                    site: input.site,
-                    digests,
-                    has_spooled_block: input.checksum.is_none(),
-                    square_sum: (self.is_norm_checked.then(|| sum_squares(bytes)).flatten())
-                        .map_or(f64::NAN, |statistics| statistics.sum_of_squares),
-                };
-                let inputs = self.inputs.iter().zip(input_digests).zip(&inputs).map(describe_input).collect();
+                let describe_input =
+                    |((input, &digests), (block, _)): ((&Input<B>, _), (InputBlock, _))| Contribution {
+                        site: input.site,
+                        digests,
+                        has_spooled_block: input.checksum.is_none(),
+                        square_sum: (self
+                            .is_norm_checked
+                            .then(|| block.sum_squares(geometry, lanes.clone()))
+                            .flatten())
+                        .unwrap_or(f64::NAN),
+                    };
+                let inputs = self.inputs.iter().zip(input_digests).zip(inputs).map(describe_input).collect();
                 Detail::Added { segment, inputs, masked_fraction }
             }
             Operation::Rebase(sources) => {

@@ -5,6 +5,7 @@
 //! The log is a cache: losing an entry costs a resend, and a damaged one fails the seal of its sum.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -22,17 +23,16 @@ const FILE_BLOCK_COUNT: u32 = 1024;
 /// The alignment of direct I/O.
 const MIN_PAGE_BYTES: usize = 4096;
 
-/// Returns a sixteenth of a block, as far as direct I/O allows. Simulated blocks of a few lanes have four pages.
+/// Simulated blocks of a few lanes have four pages.
 pub(super) fn compute_page_bytes(geometry: &Geometry) -> usize {
-    let block_bytes = geometry.get_max_block_bytes();
-    (block_bytes / 16).max(MIN_PAGE_BYTES).min(block_bytes / 4)
+    MIN_PAGE_BYTES.min(geometry.get_max_block_bytes() / 4)
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct SummaryEntry {
+pub(super) struct LogEntry {
     pub address: LogAddress,
-    /// It is 0 for a summary that is stored as words and exponents.
-    encoded_page_count: u8,
+    /// That of a narrow input or a compressed summary. The row determines the length of any other entry.
+    pub encoded_length: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,13 +51,13 @@ impl LogKey {
 struct Run {
     first_row: Row,
     positions: Vec<u32>,
-    /// One for each summary, as in `SummaryEntry`. Inputs have none.
-    encoded_page_counts: Vec<u8>,
+    /// As in `LogEntry`, up to the last entry that has one.
+    encoded_lengths: Vec<Option<NonZeroU32>>,
 }
 
 impl Run {
     fn count_bytes(&self) -> usize {
-        size_of::<Self>() + self.positions.capacity() * size_of::<u32>() + self.encoded_page_counts.capacity()
+        size_of::<Self>() + (self.positions.capacity() + self.encoded_lengths.capacity()) * size_of::<u32>()
     }
 
     fn get_rows(&self) -> Range<Row> {
@@ -121,6 +121,8 @@ pub(super) struct Log<B> {
     /// The totals of the round, with the discarded summaries.
     appended_summary_bytes: u64,
     appended_summary_count: u64,
+    /// What the round's received blocks take in the log, and their unencoded size.
+    received_bytes: [u64; 2],
     /// By their first positions.
     writes: BTreeMap<u32, Write>,
     queued_block_count: usize,
@@ -153,6 +155,7 @@ impl<B> Log<B> {
             byte_counts: [0; 2],
             appended_summary_bytes: 0,
             appended_summary_count: 0,
+            received_bytes: [0; 2],
             writes: BTreeMap::new(),
             queued_block_count: 0,
             index_bytes: 0,
@@ -162,6 +165,18 @@ impl<B> Log<B> {
 
     pub fn get_input_bytes(&self) -> u64 {
         self.byte_counts[1]
+    }
+
+    /// `stored_bytes` is below `block_bytes` for a narrow block.
+    pub fn record_block(&mut self, stored_bytes: usize, block_bytes: usize) {
+        self.received_bytes[0] += stored_bytes.next_multiple_of(self.page_bytes).min(block_bytes) as u64;
+        self.received_bytes[1] += block_bytes as u64;
+    }
+
+    /// Returns the space that inputs of `input_bytes` take, if they are as narrow as those received so far.
+    pub fn predict_stored_bytes(&self, input_bytes: u64) -> f64 {
+        let [stored_bytes, block_bytes] = self.received_bytes.map(|byte_count| byte_count.max(1) as f64);
+        input_bytes as f64 * (stored_bytes / block_bytes)
     }
 
     fn get_total_bytes(&self) -> u64 {
@@ -228,25 +243,20 @@ impl<B> Log<B> {
         self.get_runs(key, 0).iter().map(|run| run.positions.len()).sum()
     }
 
-    pub fn find_entry(&self, key: LogKey, row: Row) -> Option<LogAddress> {
+    pub fn find_entry(&self, key: LogKey, row: Row) -> Option<LogEntry> {
         let run = self.get_runs(key, row).first().filter(|run| run.first_row <= row)?;
-        Some(self.get_address(run.positions[(row - run.first_row) as usize]))
-    }
-
-    pub fn find_summary(&self, segment: SegmentId, row: Row) -> Option<SummaryEntry> {
-        let run = self.get_runs(LogKey::Summaries(segment), row).first().filter(|run| run.first_row <= row)?;
         let index = (row - run.first_row) as usize;
-        let (address, encoded_page_count) = (self.get_address(run.positions[index]), run.encoded_page_counts[index]);
-        Some(SummaryEntry { address, encoded_page_count })
+        let encoded_length = run.encoded_lengths.get(index).copied().flatten();
+        Some(LogEntry { address: self.get_address(run.positions[index]), encoded_length })
     }
 
     /// Returns the address and the length of each of the summary's buffers.
-    pub fn list_summary_parts(&self, entry: SummaryEntry, lane_count: usize) -> Vec<(LogAddress, usize)> {
-        let SummaryEntry { address, encoded_page_count } = entry;
+    pub fn list_summary_parts(&self, entry: LogEntry, lane_count: usize) -> Vec<(LogAddress, usize)> {
+        let LogEntry { address, encoded_length } = entry;
         let offset = address.offset + (4 * lane_count).next_multiple_of(self.page_bytes) as u32;
-        match encoded_page_count {
-            0 => vec![(address, 4 * lane_count), (LogAddress { offset, ..address }, lane_count)],
-            page_count => vec![(address, usize::from(page_count) * self.page_bytes)],
+        match encoded_length {
+            None => vec![(address, 4 * lane_count), (LogAddress { offset, ..address }, lane_count)],
+            Some(length) => vec![(address, length.get() as usize)],
         }
     }
 
@@ -275,10 +285,11 @@ impl<B> Log<B> {
     }
 
     /// `reservation` has a block for each buffer. The caller has checked the space, and that `row` has no entry.
+    /// An entry that `is_encoded` has one buffer.
     pub fn append_entry(
         &mut self,
         (key, row): (LogKey, Row),
-        buffers: impl IntoIterator<Item = (B, usize)>,
+        (buffers, is_encoded): (impl IntoIterator<Item = (B, usize)>, bool),
         mut reservation: Reservation,
         (memory, now): (&Memory, Duration),
     ) {
@@ -294,12 +305,12 @@ impl<B> Log<B> {
         let position = file_index * self.file_page_count + file.page_count;
         let (start, extent, extent_memory) =
             head.extent.get_or_insert_with(|| (position, Vec::new(), reservation.split_blocks(0)));
-        let (mut page_count, first_index) = (0, extent.len());
+        let (mut page_count, mut encoded_length) = (0, None);
         for (buffer, length) in buffers {
             extent.push(((position - *start + page_count) as usize * self.page_bytes, buffer));
             page_count += length.div_ceil(self.page_bytes) as u32;
+            encoded_length = NonZeroU32::new(length as u32).filter(|_| is_encoded);
         }
-        let encoded_page_count = if extent.len() == first_index + 1 { page_count as u8 } else { 0 };
         self.queued_block_count += reservation.get_block_count();
         extent_memory.merge_reservation(reservation);
         (file.entry_count, file.page_count) = (file.entry_count + 1, file.page_count + page_count);
@@ -321,28 +332,31 @@ impl<B> Log<B> {
         if is_file_full {
             self.heads.remove(&partition);
         }
-        self.insert_position(key, row, position, encoded_page_count);
+        self.insert_position(key, row, position, encoded_length);
         if self.index_bytes / self.limits.heap_bytes_per_block > self.index_memory.get_block_count() {
             self.index_memory.merge_reservation(memory.transit.reserve_blocks(1));
         }
     }
 
-    fn insert_position(&mut self, key: LogKey, row: Row, position: u32, encoded_page_count: u8) {
+    fn insert_position(&mut self, key: LogKey, row: Row, position: u32, encoded_length: Option<NonZeroU32>) {
         let runs = &mut self.entries.entry(key).or_default().runs;
         let index = runs.partition_point(|run| run.get_rows().end < row);
         if runs.get(index).is_none_or(|run| run.get_rows().end > row) {
-            runs.insert(index, Run { first_row: row, positions: Vec::new(), encoded_page_counts: Vec::new() });
+            runs.insert(index, Run { first_row: row, positions: Vec::new(), encoded_lengths: Vec::new() });
             self.index_bytes += size_of::<Run>();
         }
         let run = &mut runs[index];
-        if run.positions.len() == run.positions.capacity() {
-            let (previous_bytes, added_count) = (run.count_bytes(), 4 + run.positions.len() / 8);
-            run.positions.reserve_exact(added_count);
-            run.encoded_page_counts.reserve_exact(if key.is_input() { 0 } else { added_count });
-            self.index_bytes += run.count_bytes() - previous_bytes;
+        let (previous_bytes, entry_count) = (run.count_bytes(), run.positions.len());
+        if entry_count == run.positions.capacity() {
+            run.positions.reserve_exact(4 + entry_count / 8);
         }
         run.positions.push(position);
-        run.encoded_page_counts.extend((!key.is_input()).then_some(encoded_page_count));
+        if encoded_length.is_some() {
+            run.encoded_lengths.reserve_exact(run.positions.capacity() - run.encoded_lengths.len());
+            run.encoded_lengths.resize(entry_count, None);
+            run.encoded_lengths.push(encoded_length);
+        }
+        self.index_bytes += run.count_bytes() - previous_bytes;
     }
 
     fn flush_extent(&mut self, partition: Partition, now: Duration) {
@@ -387,6 +401,7 @@ impl<B> Log<B> {
         let start = last_position - last_position % self.file_page_count;
         let split_run = |run: &mut Run| {
             let count = run.positions.partition_point(|&other| other < start);
+            run.encoded_lengths.truncate(count);
             run.positions.drain(count..).collect::<Vec<_>>()
         };
         let positions: Vec<u32> = runs.into_iter().flat_map(split_run).collect();
@@ -466,7 +481,7 @@ mod tests {
     fn append_inputs(log: &mut Log<()>, memory: &Memory, site: u64, rows: Range<Row>) {
         for row in rows {
             let (key, reservation) = (LogKey::Inputs(SiteId(site)), memory.buffers.reserve_blocks(1));
-            log.append_entry((key, row), [((), 16)], reservation, (memory, Duration::ZERO));
+            log.append_entry((key, row), ([((), 16)], false), reservation, (memory, Duration::ZERO));
         }
     }
 
@@ -475,7 +490,7 @@ mod tests {
         let (mut log, memory) = create_log(16);
         (0..4).for_each(|site| append_inputs(&mut log, &memory, site, 0..1));
         let [Action::WriteLog { address, buffers, .. }] = &log.actions[..] else { panic!("expected one write") };
-        let last_address = log.find_entry(LogKey::Inputs(SiteId(3)), 0).unwrap();
+        let last_address = log.find_entry(LogKey::Inputs(SiteId(3)), 0).unwrap().address;
         assert_eq!((buffers.len(), last_address.offset), (4, 48));
         assert!(log.get_queue_fraction() == 1.0 && !log.is_written(last_address));
         log.finish_write(*address, Duration::from_secs(1));
@@ -497,7 +512,7 @@ mod tests {
         let (mut log, memory) = create_log(100);
         for row in 0..100 {
             let (key, reservation) = (LogKey::Summaries(SegmentId::default()), memory.buffers.reserve_blocks(2));
-            log.append_entry((key, row), [((), 16), ((), 4)], reservation, (&memory, Duration::ZERO));
+            log.append_entry((key, row), ([((), 16), ((), 4)], false), reservation, (&memory, Duration::ZERO));
         }
         log.byte_limit = 2400;
         let mut input_count = 0;
@@ -513,17 +528,38 @@ mod tests {
         let ((mut log, memory), segment) = (create_log(100), SegmentId::default());
         for (row, buffers) in (0..).zip([vec![((), 12)], vec![((), 16), ((), 4)], vec![((), 4)]]) {
             let reservation = memory.buffers.reserve_blocks(buffers.len());
-            log.append_entry((LogKey::Summaries(segment), row), buffers, reservation, (&memory, Duration::ZERO));
+            let is_encoded = buffers.len() == 1;
+            log.append_entry(
+                (LogKey::Summaries(segment), row),
+                (buffers, is_encoded),
+                reservation,
+                (&memory, Duration::ZERO),
+            );
         }
-        let parts = (0..3).flat_map(|row| log.list_summary_parts(log.find_summary(segment, row).unwrap(), 4));
+        let parts =
+            (0..3).flat_map(|row| log.list_summary_parts(log.find_entry(LogKey::Summaries(segment), row).unwrap(), 4));
         let parts: Vec<_> = parts.map(|(address, length)| (address.offset, length)).collect();
         assert_eq!(parts, [(0, 12), (12, 16), (28, 4), (32, 4)]);
 
         // A log that admits no further summary discards none until the second limit is passed.
         log.byte_limit = 24;
         assert!(!log.has_space(&memory) && log.count_free_summaries() == 0 && !log.shrink_to_limit(36));
-        assert!(log.shrink_to_limit(35) && log.find_summary(segment, 0).is_none());
+        assert!(log.shrink_to_limit(35) && log.find_entry(LogKey::Summaries(segment), 0).is_none());
         assert_eq!(log.count_free_summaries(), 2);
+    }
+
+    #[test]
+    fn store_narrow_inputs_at_their_own_size() {
+        let ((mut log, memory), key) = (create_log(100), LogKey::Inputs(SiteId(1)));
+        for (row, length) in (0..).zip([16, 5, 16, 3, 16]) {
+            let reservation = memory.buffers.reserve_blocks(1);
+            log.record_block(length, 16);
+            log.append_entry((key, row), ([((), length)], length < 16), reservation, (&memory, Duration::ZERO));
+        }
+        let entries = (0..5).map(|row| log.find_entry(key, row).unwrap());
+        let entries = Vec::from_iter(entries.map(|entry| (entry.address.offset, entry.encoded_length.map(u32::from))));
+        assert_eq!(entries, [(0, None), (16, Some(5)), (24, None), (40, Some(3)), (44, None)]);
+        assert_eq!((log.get_input_bytes(), log.predict_stored_bytes(80)), (60, 60.0));
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::intake::Intake;
+use super::job::BlockBuffer;
 use super::scheduler::Scheduler;
 use super::sites::Request;
 use super::snapshot::Snapshot;
@@ -48,7 +49,7 @@ impl ProgressMeter {
         self.waits.record_payload(site, byte_count);
     }
 
-    pub fn handle_tick<B: Clone>(
+    pub fn handle_tick<B: BlockBuffer>(
         &mut self,
         context: &Context<B>,
         is_disk_busy: bool,
@@ -87,7 +88,7 @@ impl ProgressMeter {
     }
 
     /// Leaves the round and the first needed site at their defaults.
-    pub fn build_progress<B: Clone>(
+    pub fn build_progress<B: BlockBuffer>(
         &self,
         context: &Context<B>,
         (slices, intake): (&Slices<B>, &Intake<B>),

@@ -33,8 +33,9 @@ use crate::sum_name::{SumKey, SumName};
 /// After this many ticks without memory or progress, the later passes give their memory to the first one.
 const DEADLOCK_TICK_COUNT: u32 = 20;
 
-/// What follows a site's `UploadReply`. The checksum is `SliceChecksum::from_block` of the whole block.
+/// What follows a site's `UploadReply`. The checksum is `SliceChecksum::from_block` of the whole stored block.
 pub enum Payload<B> {
+    /// In the stored form of `InputBlock`.
     Block(B, SliceChecksum),
     /// The site has computed these digests.
     Lanes(Vec<u8>, BlockDigests),
@@ -75,7 +76,7 @@ pub struct RoundFold<B> {
     have_live_names_changed: bool,
 }
 
-impl<B: Clone> RoundFold<B> {
+impl<B: BlockBuffer> RoundFold<B> {
     /// `sealed` lists the sums in the local store, and `carryover` comes from the previous round.
     pub fn new(
         geometry: Arc<Geometry>,
@@ -198,7 +199,8 @@ impl<B: Clone> RoundFold<B> {
     /// Returns whether the spool can take every input, so that a recomputation needs no resend.
     pub fn is_spooling(&self) -> bool {
         let Context { log, sites, share_bytes, .. } = &self.context;
-        !self.scheduler.is_disk_slow() && log.input_byte_limit >= (sites.states.len() as u64 * share_bytes).max(1)
+        let input_bytes = log.predict_stored_bytes(sites.states.len() as u64 * share_bytes);
+        !self.scheduler.is_disk_slow() && log.input_byte_limit as f64 >= input_bytes.max(1.0)
     }
 
     /// Returns the lowest site whose bytes are still needed.
@@ -452,10 +454,7 @@ impl<B: Clone> RoundFold<B> {
 
     /// Returns false unless `payload` answers the site's next request. The caller then closes the connection.
     #[must_use]
-    pub fn handle_payload(&mut self, site: SiteId, address: RowAddress, payload: Payload<B>, now: Duration) -> bool
-    where
-        B: BlockBuffer,
-    {
+    pub fn handle_payload(&mut self, site: SiteId, address: RowAddress, payload: Payload<B>, now: Duration) -> bool {
         let Some(index) = self.activate_site(site) else { return false };
         let Self { context, sums, intake, progress, .. } = self;
         (context.now, self.starved_tick_count) = (context.now.max(now), 0);
@@ -466,7 +465,9 @@ impl<B: Clone> RoundFold<B> {
                 let Some((row, is_resent)) = state.take_block_request(address, &context.rows, context.now) else {
                     return false;
                 };
-                let length = buffer.get_bytes().len();
+                let length = get_length(
+                    &context.geometry.get_input_range(context.geometry.get_block_lanes(address.slice, address.block)),
+                );
                 progress.record_payload(site, length as u64, is_resent);
                 intake.deliver_block(context, &self.admission.grants, (index, row), (buffer, length, checksum));
             }
@@ -502,8 +503,8 @@ impl<B: Clone> RoundFold<B> {
                     task.into_iter()
                         .for_each(|task| task.summary_checksums.entry(segment.id).or_default().add(checksum));
                     log.get_summary_checksum(segment.id, address.slice).add(checksum);
-                    let reservation = memory.split_blocks(buffers.len());
-                    log.append_entry((key, row), buffers, reservation, (&context.memory, context.now));
+                    let (reservation, is_encoded) = (memory.split_blocks(buffers.len()), buffers.len() == 1);
+                    log.append_entry((key, row), (buffers, is_encoded), reservation, (&context.memory, context.now));
                 }
                 Ok(_) => context.is_rewind_due |= step.is_none(),
                 Err(input) => reject_input(context, input),

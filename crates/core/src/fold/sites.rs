@@ -5,10 +5,10 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::action::{LogAddress, RowAddress, TaskId};
+use super::action::{RowAddress, TaskId};
 use super::content_proof::ProvenContent;
 use super::drop_history::DropHistory;
-use super::log::{Log, LogKey};
+use super::log::{Log, LogEntry, LogKey};
 use super::memory::{Memory, Reservation};
 use super::rows::{Row, RowMap};
 use super::scheduler::SiteMeter;
@@ -118,7 +118,7 @@ impl SiteState {
         row < self.requested_end && self.requests.iter().any(contains_row)
     }
 
-    pub fn find_logged_block<B>(&self, log: &Log<B>, row: Row) -> Option<LogAddress> {
+    pub fn find_logged_block<B>(&self, log: &Log<B>, row: Row) -> Option<LogEntry> {
         (row < self.received_end).then(|| log.find_entry(LogKey::Inputs(self.id), row)).flatten()
     }
 

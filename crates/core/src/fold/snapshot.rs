@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Context;
 use super::intake::Intake;
+use super::job::BlockBuffer;
 use super::log::LogKey;
 use super::rows::Row;
 use super::sums::Sums;
@@ -85,9 +86,9 @@ pub(super) struct SiteStatus {
     pub credit: f64,
 }
 
-pub(super) fn take_snapshot<B: Clone>(context: &mut Context<B>, sums: &Sums<B>, intake: &Intake<B>) -> Snapshot {
+pub(super) fn take_snapshot<B: BlockBuffer>(context: &mut Context<B>, sums: &Sums<B>, intake: &Intake<B>) -> Snapshot {
     let row_count = sums.slices.values().map(|fold| fold.rows.len()).sum();
-    let block_bytes = context.share_bytes.max(1) as f64 / row_count as f64;
+    let block_bytes = context.log.predict_stored_bytes(context.share_bytes.max(1)) / row_count as f64;
     let (transit, masked_lanes) = (&context.memory.transit, &context.memory.masked_lanes);
     let mut snapshot = Snapshot {
         passes: describe_passes(context, sums, intake),
@@ -188,7 +189,7 @@ pub(super) fn take_snapshot<B: Clone>(context: &mut Context<B>, sums: &Sums<B>, 
     snapshot
 }
 
-fn describe_passes<B: Clone>(context: &Context<B>, sums: &Sums<B>, intake: &Intake<B>) -> Vec<PassStatus> {
+fn describe_passes<B: BlockBuffer>(context: &Context<B>, sums: &Sums<B>, intake: &Intake<B>) -> Vec<PassStatus> {
     let chain = &context.chain;
     let describe_pass = |(pass, rows): (&crate::chain::Pass, &super::rows::RowSet)| PassStatus {
         group_index: pass.group_index,

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::Context;
-use super::action::{Location, LogAddress};
-use super::job::{Input, Source};
-use super::log::LogKey;
+use super::action::Location;
+use super::job::{BlockBuffer, Input, Source};
+use super::log::{LogEntry, LogKey};
 use super::memory::Reservation;
 use super::passes::{Segment, SegmentId};
 use super::rows::{Row, RowSet};
@@ -53,12 +53,13 @@ fn get_input_length<B>(Context { geometry, rows, .. }: &Context<B>, row: Row) ->
     get_length(&geometry.get_input_range(geometry.get_block_lanes(address.slice, address.block)))
 }
 
-fn build_logged_input<B>(context: &Context<B>, site_index: usize, row: Row, address: LogAddress) -> Input<B> {
-    let source = Source::Stored(Location::Log(address), get_input_length(context, row));
+fn build_logged_input<B>(context: &Context<B>, site_index: usize, row: Row, entry: LogEntry) -> Input<B> {
+    let length = entry.encoded_length.map_or_else(|| get_input_length(context, row), |length| length.get() as usize);
+    let source = Source::Stored(Location::Log(entry.address), length);
     Input::new(&context.sites.states[site_index], source, None, context.now)
 }
 
-impl<B: Clone> Stream<B> {
+impl<B: BlockBuffer> Stream<B> {
     pub fn new(context: &Context<B>, segment: &Segment) -> Self {
         Self {
             id: segment.id,
@@ -84,20 +85,21 @@ impl<B: Clone> Stream<B> {
         for InputRow { row, inputs, .. } in &mut self.rows {
             for (site_index, slot) in (first_site_index..).zip(inputs) {
                 let Some(buffer) = slot.as_ref().and_then(Input::get_buffer) else { continue };
-                let (state, length) = (&context.sites.states[site_index], get_input_length(context, *row));
+                let (state, length) = (&context.sites.states[site_index], buffer.get_bytes().len());
+                let is_narrow = length < get_input_length(context, *row);
                 let (key, log, memory) = (LogKey::Inputs(state.id), &mut context.log, &context.memory);
                 if log.find_entry(key, *row).is_some() {
                     self.memory.release_blocks(1);
                 } else if state.can_spool && log.get_queue_fraction() < 1.0 && log.has_input_space(1, memory) {
                     log.append_entry(
                         (key, *row),
-                        [(buffer.clone(), length)],
+                        ([(buffer.clone(), length)], is_narrow),
                         self.memory.split_blocks(1),
                         (memory, context.now),
                     );
                 }
-                if let Some(address) = log.find_entry(key, *row) {
-                    *slot = Some(build_logged_input(context, site_index, *row, address));
+                if let Some(entry) = log.find_entry(key, *row) {
+                    *slot = Some(build_logged_input(context, site_index, *row, entry));
                 }
             }
         }
@@ -117,7 +119,9 @@ impl<B: Clone> Stream<B> {
                 .iter()
                 .zip(&context.sites.states[sites.clone()])
                 .filter_map(|(input, state)| Some((input.as_ref()?.get_log_address()?, LogKey::Inputs(state.id))));
-            logged.into_iter().any(|(address, key)| context.log.find_entry(key, *row) != Some(address))
+            logged
+                .into_iter()
+                .any(|(address, key)| context.log.find_entry(key, *row).is_none_or(|entry| entry.address != address))
         };
         if self.rows.iter().any(is_lost) {
             self.discard_rows(context, sites.clone());
@@ -186,24 +190,24 @@ impl<B: Clone> Stream<B> {
         let mut start = self.get_claimed_end(position);
         let (mut claims, mut requested, mut is_starved) = (Vec::new(), Vec::new(), false);
         while let Some(row) = self.needed_rows.find_row(start).filter(|_| claimed_count + claims.len() < window) {
-            let address = context.sites.states[site_index].find_logged_block(&context.log, row);
-            if address.is_none() && !context.sites.states[site_index].is_requested(row) {
+            let entry = context.sites.states[site_index].find_logged_block(&context.log, row);
+            if entry.is_none() && !context.sites.states[site_index].is_requested(row) {
                 if requested.len() == free_count {
                     is_starved = claimed_count + claims.len() == 0;
                     break;
                 }
                 requested.push(row);
             }
-            claims.push((row, address));
+            claims.push((row, entry));
             start = row + 1;
         }
         context.memory.buffers.is_exhausted |= is_starved;
         request_rows(context, site_index, &requested);
         self.claimed_counts[position] += claims.len();
-        for (index, (row, address)) in (claimed_count..).zip(claims) {
+        for (index, (row, entry)) in (claimed_count..).zip(claims) {
             self.create_missing_row(index, row);
-            if let Some(address) = address {
-                self.set_input(index, position, build_logged_input(context, site_index, row, address));
+            if let Some(entry) = entry {
+                self.set_input(index, position, build_logged_input(context, site_index, row, entry));
             }
         }
         !is_starved

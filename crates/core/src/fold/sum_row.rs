@@ -7,7 +7,7 @@ use super::Context;
 use super::action::{Action, Location, RowAddress, TaskId};
 use super::estimate::RowEstimate;
 use super::job::{FoldJob, Input, Operation, Source, Totals};
-use super::log::SummaryEntry;
+use super::log::LogEntry;
 use super::memory::{Reservation, SUMMARY_BLOCK_COUNT, count_lane_blocks};
 use super::passes::{Segment, SegmentId};
 use super::rows::Row;
@@ -24,7 +24,7 @@ pub(super) enum Step<B> {
         keeps_summary: bool,
     },
     /// Consecutive segments with their summaries. One `AddLanes` for each takes its place.
-    Rebase(Vec<(Segment, SummaryEntry)>),
+    Rebase(Vec<(Segment, LogEntry)>),
     AddLanes(MaskedLanes),
     Divide {
         total_weight: u64,

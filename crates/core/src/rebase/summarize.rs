@@ -3,16 +3,16 @@
 use std::ops::Range;
 
 use super::lane::{Float32, LaneSummary, Trajectory, UNUSABLE_EXPONENT};
-use crate::arithmetic::{InvalidLane, Weighting, add_updates};
-use crate::geometry::{Geometry, get_length};
+use crate::arithmetic::{InvalidLane, Weighting};
+use crate::geometry::Geometry;
+pub(super) use crate::input_block::TILE_LANE_COUNT;
+use crate::input_block::{InputBlock, add_tile};
 use crate::pooled_buffer::PooledBuffer;
 
-/// The terms of this many lanes of every input stay in the L2 cache. With a power of two, they would share the L1 cache's sets.
-pub(super) const TILE_LANE_COUNT: usize = 33 * REGISTER_LANE_COUNT;
 /// The trajectories of this many lanes stay in vector registers.
 const REGISTER_LANE_COUNT: usize = 32;
 
-/// Writes the summary of `inputs`, which are (bytes, weighting) pairs in fold order. Copied lanes count as unchanged, so
+/// Writes the summary of `inputs`, which are in fold order. Copied lanes count as unchanged, so
 /// the round's lowest site must not be among them.
 ///
 /// `estimate_upstream` gets a tile's offset in `lanes`, its terms and their sums, and writes a guess of the upstream
@@ -20,12 +20,11 @@ const REGISTER_LANE_COUNT: usize = 32;
 pub fn summarize_inputs(
     geometry: &Geometry,
     lanes: Range<u64>,
-    inputs: &[(&[u8], Weighting)],
+    inputs: &mut [(InputBlock, Weighting)],
     mut estimate_upstream: impl FnMut(usize, &[f32], &[f32], &mut [f32]),
     words: &mut [u32],
     exponents: &mut [u8],
 ) -> Result<(), (usize, InvalidLane)> {
-    let mut inputs = inputs.to_vec();
     for (index, (words, exponents)) in
         words.chunks_mut(TILE_LANE_COUNT).zip(exponents.chunks_mut(TILE_LANE_COUNT)).enumerate()
     {
@@ -35,13 +34,11 @@ pub fn summarize_inputs(
         let (terms, scratch) = scratch.get_floats_mut().split_at_mut(inputs.len() * lane_count);
         let (sums, upstream) = scratch.split_at_mut(lane_count);
         sums.fill(0.0);
-        add_updates(geometry, tile.clone(), sums, &inputs, false, Some(terms))?;
+        add_tile(geometry, tile, sums, inputs, false, Some(terms))?;
         estimate_upstream(offset, terms, sums, upstream);
         // The midpoint's binade is the likeliest to hold the whole trajectory.
         upstream.iter_mut().zip(&*sums).for_each(|(upstream, sum)| *upstream += 0.5 * sum);
         summarize_terms(terms, sums, upstream, words, exponents);
-        let tile_bytes = get_length(&geometry.get_input_range(tile));
-        inputs.iter_mut().for_each(|(bytes, _)| *bytes = &bytes[tile_bytes..]);
     }
     Ok(())
 }

@@ -9,6 +9,7 @@ use super::*;
 use crate::arithmetic::{Weighting, add_updates};
 use crate::geometry::{Geometry, RoundKind, VectorSpec};
 use crate::half_float::{narrow_to_bf16, narrow_to_f16};
+use crate::input_block::InputBlock;
 use crate::layout::{LaneType, Segment};
 
 /// An 8-bit format with subnormals, signed zeros and infinities.
@@ -118,7 +119,8 @@ fn check_rebase(upstream: &[f32], estimate: &[f32], updates: &[(Vec<u8>, u64)]) 
         output.copy_from_slice(&estimate[offset..][..output.len()])
     };
     let rebase_segments = |segment_size: usize| {
-        let summarize_segment = |inputs: &[_]| {
+        let summarize_segment = |inputs: &[(&[u8], Weighting)]| {
+            let inputs = &mut Vec::from_iter(inputs.iter().map(|&(bytes, weight)| (InputBlock::Raw(bytes), weight)));
             let (mut words, mut exponents) = (vec![0; upstream.len()], vec![0; upstream.len()]);
             summarize_inputs(&geometry, lanes.clone(), inputs, copy_estimate, &mut words, &mut exponents).unwrap();
             (words, exponents, inputs.len())
@@ -189,8 +191,15 @@ fn refuse_a_corrupt_summary_that_masks_a_copied_lane() {
     let (lanes, lane_count) = (0..geometry.lane_count, geometry.lane_count as usize);
     let (mut words, mut exponents, mut totals) = (vec![0; lane_count], vec![0; lane_count], vec![0.0; lane_count]);
     let estimate_upstream = |_, _: &[f32], _: &[f32], upstream: &mut [f32]| upstream.fill(0.0);
-    summarize_inputs(&geometry, lanes.clone(), &[(&update, weighting)], estimate_upstream, &mut words, &mut exponents)
-        .unwrap();
+    summarize_inputs(
+        &geometry,
+        lanes.clone(),
+        &mut [(InputBlock::Raw(&update), weighting)],
+        estimate_upstream,
+        &mut words,
+        &mut exponents,
+    )
+    .unwrap();
     let copied_run = geometry.iterate_runs(lanes.clone()).find(|run| run.lane_type == LaneType::Byte).unwrap();
     exponents[copied_run.lane_offset as usize] ^= 1;
     let masked = rebase_summaries(&mut totals, &[(&words, &exponents, 1)]).remove(0);

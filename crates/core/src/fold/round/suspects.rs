@@ -8,11 +8,12 @@ use std::collections::HashSet;
 
 use super::RoundFold;
 use crate::fold::Context;
+use crate::fold::job::BlockBuffer;
 use crate::ids::SiteId;
 use crate::protocol::assignment::RoundAssignment;
 use crate::sum_name::SumName;
 
-impl<B: Clone> RoundFold<B> {
+impl<B: BlockBuffer> RoundFold<B> {
     /// Returns the live names if they have changed without an assignment. The caller asks before each `poll_actions`,
     /// and applies them to its `Retention`.
     pub fn take_changed_live_names(&mut self) -> Option<HashSet<SumName>> {
