@@ -88,11 +88,18 @@ def test_rounded_values_are_the_update(start_cluster, tmp_path, dtype):
         == "verification_failed"
     )
 
-    # A float32 round of the rounded files has the same offers.
+    receipt_path = tmp_path / "receipt.json"
+    cluster.run_command("receipt", "get", round_number, receipt_path, site=2).expect_success()
+    for path, error in ((paths[2], None), (rounded_paths[2], None), (paths[3], "verification_failed")):
+        outcome = cluster.run_command("receipt", "verify", receipt_path, site=2, update=path)
+        assert outcome.last_line.get("error") == error
+
+    # A float32 round of the rounded files has the same statistics.
     exact_round = cluster.run_round(rounded_paths, WEIGHTS, updates="deltas")
     shown, exact = cluster.show_round(round_number), cluster.show_round(exact_round)
     assert (shown["update_dtype"], exact["update_dtype"], shown["offers"]) == (dtype, "f32", exact["offers"])
-    receipt = cluster.submit_update(1, rounded_paths[1], exact_round, weight=WEIGHTS[1]).expect_success()
+    repeated = cluster.submit_update(1, rounded_paths[1], round_number, weight=WEIGHTS[1], updates="deltas")
+    receipt = repeated.expect_success()
     assert receipt["digest"] == receipts[1]["digest"]
 
 

@@ -8,7 +8,9 @@ use std::time::Instant;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use shardfold_codec::{Codec, Span, UpdateDtype, compress_spans, decode_block, encode_spans, round_spans};
+use shardfold_codec::{
+    Codec, Span, UpdateDtype, compress_spans, decode_block, decompress_spans, encode_spans, round_spans,
+};
 
 const BLOCK_BYTES: usize = 128 << 10;
 /// 512 MiB of float32.
@@ -70,7 +72,7 @@ fn main() {
     let generate_value = |_| (0..12).map(|_| random.random_range(-0.5e-3..0.5e-3f32)).sum::<f32>().to_le_bytes();
     let values: Vec<u8> = (0..BLOCK_BYTES / 4).flat_map(generate_value).collect();
     println!(
-        "\t\t\t\t\t| with compression    | stored and added\ndtype\tround encode  both decode size  | encode decode size  | widened narrow"
+        "\t\t\t\t\t| with compression    | stored and added\ndtype\tround encode  both decode size  | encode expand size  | widened narrow"
     );
     for dtype in &UpdateDtype::ALL[1..] {
         let (mut block, mut encoded, mut buffer) = (values.clone(), Vec::new(), Vec::new());
@@ -83,7 +85,8 @@ fn main() {
             encode_spans(black_box(&block), [span], &mut buffer);
             buffer = compress_spans(&buffer).unwrap_or(std::mem::take(&mut buffer));
         });
-        let expand_rate = measure_rate(|| decode_block(Codec::Narrow, &buffer, None, black_box(&mut block)).unwrap());
+        let expand_rate =
+            measure_rate(|| assert!(decompress_spans(&buffer, BLOCK_BYTES, black_box(&mut block)).is_ok()));
         let [size, compressed_size] = [encoded.len(), buffer.len()].map(|length| length as f64 / BLOCK_BYTES as f64);
         let [widened_rate, narrow_rate] = measure_addition(&encoded);
         println!(

@@ -22,7 +22,9 @@ use std::cell::RefCell;
 use serde::{Deserialize, Serialize};
 
 use crate::difference::Difference;
-pub use crate::narrow::{Span, SpanReader, UpdateDtype, compress_spans, decompress_spans, encode_spans, round_spans, select_lanes};
+pub use crate::narrow::{
+    Span, SpanReader, UpdateDtype, compress_spans, decompress_spans, encode_spans, round_spans, select_lanes,
+};
 use crate::trimmed::Trimmed;
 
 /// About this many values of a block choose its codec.
@@ -153,7 +155,7 @@ pub fn decode_block(
     remainder.copy_from_slice(take_bytes(&mut encoded, remainder.len())?);
     run_with_scratch(value_bytes, |scratch| match codec {
         Codec::Raw => Ok(()),
-        Codec::Narrow => narrow::decode_spans(&mut encoded, scratch, values),
+        Codec::Narrow => narrow::decode_spans(&mut encoded, values),
         Codec::Planes(format) => planes::decode_values(&mut encoded, format, scratch, values),
         Codec::Difference(format) => {
             let (mantissa_bits, encoded) = (format.get_mantissa_bits(), &mut encoded);

@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use self::reader::take_header;
 pub use self::reader::{SpanReader, decompress_spans};
 use self::runs::decode_runs;
 pub use self::runs::select_lanes;
@@ -151,16 +152,6 @@ impl UpdateDtype {
         is_shorter
     }
 
-    /// `scratch` has the size of `bytes`.
-    fn decode_compressed(self, encoded: &mut &[u8], scratch: &mut [u8], bytes: &mut [u8]) -> Result<(), DecodeError> {
-        let (groups, scratch) = scratch.split_at_mut(self.count_encoded_bytes(bytes.len()));
-        let groups = match self {
-            Self::BF16 => planes::decode_values(encoded, Format::BF16, scratch, groups).map(|()| &*groups),
-            _ => entropy::take_stream(encoded, groups),
-        };
-        groups.map(|groups| self.decode_values(groups, bytes))
-    }
-
     fn decode_values(self, encoded: &[u8], bytes: &mut [u8]) {
         let decode_groups = match self {
             Self::F32 => return bytes.copy_from_slice(encoded),
@@ -262,10 +253,9 @@ fn write_spans(
 /// Returns each span of an output of `encode_spans`, with its groups.
 fn iterate_spans(mut encoded: &[u8]) -> impl Iterator<Item = (Span, &[u8])> + Clone {
     std::iter::from_fn(move || {
-        let (&[tag, ref size @ ..], rest) = encoded.split_first_chunk::<5>()?;
-        let span = Span { dtype: UpdateDtype::ALL[usize::from(tag)], byte_count: u32::from_le_bytes(*size) as usize };
+        let (span, _) = take_header(&mut encoded, usize::MAX).ok()?;
         let groups;
-        (groups, encoded) = rest.split_at(span.dtype.count_encoded_bytes(span.byte_count));
+        (groups, encoded) = encoded.split_at(span.dtype.count_encoded_bytes(span.byte_count));
         Some((span, groups))
     })
 }
@@ -288,20 +278,13 @@ pub fn compress_spans(encoded: &[u8]) -> Option<Vec<u8>> {
     Some(output)
 }
 
-/// `scratch` has the size of `block`.
-pub(crate) fn decode_spans(encoded: &mut &[u8], scratch: &mut [u8], mut block: &mut [u8]) -> Result<(), DecodeError> {
+/// Compressed spans must pass `decompress_spans` first.
+pub(crate) fn decode_spans(encoded: &mut &[u8], mut block: &mut [u8]) -> Result<(), DecodeError> {
     while !block.is_empty() {
-        let [tag, size @ ..]: [u8; 5] = take_bytes(encoded, 5)?.try_into().expect("5 bytes were taken");
-        let flags = tag & (RUNS_FLAG | COMPRESSED_FLAG);
-        let dtype = *UpdateDtype::ALL.get(usize::from(tag ^ flags)).ok_or(DecodeError("a span has no valid dtype"))?;
-        let bytes = (block.split_off_mut(..u32::from_le_bytes(size) as usize))
-            .filter(|bytes| dtype.is_f32() || bytes.len().is_multiple_of(4))
-            .ok_or(DecodeError("a span has no valid size"))?;
+        let (Span { dtype, byte_count }, flags) = take_header(encoded, block.len())?;
+        let bytes = block.split_off_mut(..byte_count).expect("take_header has checked the size");
         match flags {
             0 => dtype.decode_values(take_bytes(encoded, dtype.count_encoded_bytes(bytes.len()))?, bytes),
-            COMPRESSED_FLAG if !dtype.is_f32() && bytes.len() >= MIN_COMPRESSED_BYTES => {
-                dtype.decode_compressed(encoded, &mut scratch[..bytes.len()], bytes)?
-            }
             RUNS_FLAG if dtype.get_group_bytes() == GROUP_BYTES => decode_runs(dtype, encoded, bytes)?,
             _ => return Err(DecodeError("a span has a form that its dtype or size cannot have")),
         }

@@ -157,14 +157,14 @@ fn compress_bf16_and_sparse_groups_without_loss() {
         let encoded = compress_spans(&plain).unwrap_or(plain.clone());
         let is_compressible = dtype == UpdateDtype::BF16 || density < 1.0;
         assert_eq!(4 * encoded.len() < 3 * plain.len(), is_compressible, "{dtype}: density={density}");
-        let mut decoded = vec![0xff; block.len()];
-        decode_block(Codec::Narrow, &encoded, None, &mut decoded).unwrap();
-        assert!(decoded == block, "{dtype}: density={density}");
+        let mut decoded = vec![0xff; plain.len()];
+        assert_eq!(decompress_spans(&encoded, block.len(), &mut decoded), Ok(plain.len()));
+        assert!(decoded == plain, "{dtype}: density={density}");
         // Damage gives an error or other values, and no panic.
         for _ in 0..300 {
             let (mut damaged, index) = (encoded.clone(), random.random_range(0..40));
             damaged[index] = random.random();
-            let _ = decode_block(Codec::Narrow, &damaged, None, &mut decoded);
+            let _ = decompress_spans(&damaged, block.len(), &mut decoded);
         }
     }
 }
