@@ -72,8 +72,27 @@ cores' totals include the benchmark's verification.
 A period of 6 minutes is 37 s of this run, which leaves about 280 CPU-seconds to the aggregators and 850 to the sites. These changes alone do not get there, and their effect on a
 whole period is not measured by itself. The command is that of the first table, with `--update-dtype mxfp8`.
 
+## Sites hash the stored form
+
+A block's checksum, BLAKE3 hash and tag cover its *stored form*: the plain narrow encoding, if that has at most three quarters of the block's size. The digest of a narrow
+offer therefore differs from that of the same values in float32, and a receipt names the dtype. Before, `receipt verify` accepted only files that were already rounded.
+
+- **The encoding must be a function of the rounded values,** on every processor. Two things broke that. The AVX2 and portable kernels gave groups of zeros different scales. And rounding can
+  halve a group's scale, when its largest value rounds down to half of the format's largest, so the one-pass kernel chooses the scale again from the rounded maximum.
+- **Blocks are rounded where they are read.** Slices start at any lane, so nearly every block cuts a group, and went through a second buffer.
+- **Masked elements are copied from the narrow block** with byte shuffles, and keep their group's scale. They were packed as float32, and encoded again.
+- **Rejected:** a hash that aggregators could compute from widened values without the layout, by trying to encode them. It would lose its gain after the first tensor whose length is no multiple of 32.
+
+| GB of float32 per second, one core of a 2.8 GHz Xeon | Round | Encode | Both, in two passes | Both, in one |
+|---|---|---|---|---|
+| MXFP8, one group at a time | 14 | 13 | 6.7 | |
+| MXFP8, scales of 8 groups in one vector | 16 | 18 | 8.5 | 9.6 |
+| MXFP4, likewise | 16 | 16 | 8.0 | 8.9 |
+| BF16 | 39 | 30 | 17 | 20 |
+
+The two-pass column is computed from the first two. The kernels are bound by their vector operations, so one pass saves only the second search for the maximum.
+
 ## Untried
 
-- BLAKE3 and the block tags run on the widened values. On the narrow bytes they would take a quarter of the time, but the digest would differ from that of the same values in float32.
 - A mask takes 4 KiB for each block and site, a quarter of an MXFP4 block. Above a third or so of the lanes, resending the narrow block would cost less than mask and runs.
 - A step on deltas reads and hashes the rounded base, which it does not need.
