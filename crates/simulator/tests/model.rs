@@ -25,7 +25,7 @@ use shardfold_core::protocol::control::{Request, Response, RoundChange, RoundOpt
 use shardfold_core::protocol::report::{AggregatorReport, Resources, SumChanges};
 use shardfold_core::protocol::view::RoundState;
 use shardfold_core::sum_name::{SumKey, SumName};
-use shardfold_simulator::Config;
+use shardfold_simulator::{Buffer, Config};
 use stateright::{Checker, Model, Property};
 
 const ROUND: RoundId = RoundId(1);
@@ -264,7 +264,7 @@ impl RoundModel {
     fn build_plan(&self, state: &State, index: usize) -> Plan {
         let assignment = state.fetch_assignment(index);
         let live_names = assignment.round.as_ref().map(|round| {
-            let mut engine: RoundFold<()> = RoundFold::new(
+            let mut engine: RoundFold<Buffer> = RoundFold::new(
                 self.geometry.clone(),
                 round.shape.clone(),
                 self.config.limits,
