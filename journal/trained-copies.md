@@ -51,7 +51,7 @@ A third of the federations have a rollback, which is more than users will. The m
 The six misses after a scalar diverge to NaN, which `submit` refuses. [N288](bugs/N288-copies-without-matching-sample.md) has the rules for noise, flat buffers, arrays and replaced layers.
 
 DeepSpeed needs no refusal: each of its wrappers has `refresh_fp32_params`. Only some link a parameter to its master, so the loop finds the
-engine among the live modules. ZeRO stage 3 has flat partitions, which are not the rectangles that ranks exchange, and is refused.
+engine among the live modules. ZeRO stage 3 has flat partitions, which [are split into rectangles](trainer.md#zero-stage-3).
 
 ## Mappings of copies
 

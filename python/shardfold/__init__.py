@@ -3,6 +3,7 @@
 from shardfold._command import run_command
 from shardfold._native import __version__
 from shardfold._progress import Progress
+from shardfold._site_loop.checkpoints import find_checkpoint
 from shardfold._site_loop.loop import SiteLoop
 from shardfold.client import Client, Operator
 from shardfold.errors import (
@@ -46,5 +47,6 @@ __all__ = [
     "UnchangedUpdateError",
     "ValueLimitError",
     "__version__",
+    "find_checkpoint",
     "run_command",
 ]

@@ -12,7 +12,10 @@ if TYPE_CHECKING:
 
 
 class Part(NamedTuple):
-    """A rectangular part of a shard. `offsets` count in the tensor, and `shard_offsets` in the shard."""
+    """A rectangular part of a shard. `offsets` count in the tensor, and `shard_offsets` in the shard.
+
+    A flat shard has one shard offset, from which the part's elements follow in row-major order.
+    """
 
     tensor_shape: list[int]
     offsets: list[int]

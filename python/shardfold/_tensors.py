@@ -67,6 +67,10 @@ class TensorView(NamedTuple):
     """Keeps what `storage` refers to allocated."""
 
     def select_region(self, offsets: Sequence[int], sizes: Sequence[int]) -> "TensorView":
+        """A flat and contiguous view takes one offset, of a contiguous region with any number of `sizes`."""
+        if len(offsets) != len(sizes):
+            address, strides = offsets[0] * self.item_size, compute_byte_strides(sizes, self.item_size)
+            return self._replace(address=self.address + address, shape=tuple(sizes), byte_strides=strides)
         # An empty shard can have fewer dimensions than its tensor.
         byte_strides = (0,) * len(sizes) if 0 in sizes else self.byte_strides
         address = self.address + sum(map(math.prod, zip(offsets, byte_strides, strict=True)))

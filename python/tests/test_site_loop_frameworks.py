@@ -86,18 +86,20 @@ def check_two_rounds(operator, client, model, dtype, run_step):
 def train_with_deepspeed(operator, client):
     deepspeed = import_deepspeed()
 
-    def create_engine(stage, precision):
+    def create_engine(stage, precision, **options):
         layer = build_layer(0)
         optimizer = torch.optim.SGD(layer.parameters(), LEARNING_RATE)
-        return deepspeed.initialize(
-            model=layer, optimizer=optimizer, config=build_configuration(stage, precision)
-        )[0]
+        configuration = build_configuration(stage, precision)
+        configuration["zero_optimization"].update(options)
+        return deepspeed.initialize(model=layer, optimizer=optimizer, config=configuration)[0]
 
     def run_step(inputs):
         engine.backward(engine(inputs).sum())
         engine.step()
 
     for stage, precision, form in [
+        (3, "bfloat16", "module"),
+        (3, "float32", "engine"),
         (2, "bfloat16", "module"),
         (2, "bfloat16", "state_dict"),
         (2, "float32", "engine"),
@@ -111,10 +113,9 @@ def train_with_deepspeed(operator, client):
         engine = create_engine(stage, precision)
         model = {"engine": engine, "module": engine.module, "state_dict": engine.module.state_dict()}[form]
         check_two_rounds(operator, client, model, getattr(torch, precision), run_step)
-    engine = create_engine(3, "bfloat16")
-    for model in (engine, engine.module):
-        with pytest.raises(shardfold.InvalidInputError, match="ZeRO stage 3"):
-            shardfold.SiteLoop(client, model, group=distributed.group.WORLD)
+    engine = create_engine(3, "bfloat16", zero_hpz_partition_size=2)
+    with pytest.raises(shardfold.InvalidInputError, match="remove zero_hpz_partition_size"):
+        shardfold.SiteLoop(client, engine)
 
 
 def train_with_accelerate(operator, client):

@@ -47,13 +47,9 @@ def iterate_overlap_jobs(source: Buffers, target: Buffers) -> Iterator[Job]:
             ]
             if min(sizes, default=1) > 0:
                 source_view, target_view = (
-                    buffers[name].select_region(
-                        [
-                            part.shard_offsets[axis] + start - part.offsets[axis]
-                            for axis, start in enumerate(starts)
-                        ],
-                        sizes,
-                    )
+                    buffers[name]
+                    .select_region(part.shard_offsets, part.sizes)
+                    .select_region([start - part.offsets[axis] for axis, start in enumerate(starts)], sizes)
                     for buffers, part in zip((source, target), parts, strict=True)
                 )
                 yield Job([target_view], [source_view], target_view.dtype)

@@ -1,6 +1,7 @@
 """The training thread's side of the site loop."""
 
 import secrets
+import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -14,8 +15,9 @@ from shardfold._arguments import Rate, convert_weight
 from shardfold._metrics import Metrics, convert_metrics
 from shardfold._progress import ProgressOption
 from shardfold._ranks import Collective
-from shardfold._sharding import Shards, find_group, select_shards
+from shardfold._sharding import Shards, select_shards
 from shardfold._site_loop.buffers import BufferPool
+from shardfold._site_loop.checkpoints import Checkpoints
 from shardfold._site_loop.copies import check_tied_copies
 from shardfold._site_loop.downloader import Base, Downloader
 from shardfold._site_loop.feedback import ErrorFeedback
@@ -23,6 +25,7 @@ from shardfold._site_loop.frozen import FrozenTensors
 from shardfold._site_loop.model import LocalModel, omit_statistics
 from shardfold._site_loop.rounds import (
     check_result_kind,
+    find_last_result,
     find_newest_round,
     find_round,
     forecast_round,
@@ -33,8 +36,8 @@ from shardfold._site_loop.rounds import (
     list_bases,
 )
 from shardfold._site_loop.sources import (
-    check_supported_model,
     describe_adapter_remedy,
+    find_site_group,
     list_model_tensors,
     list_sources,
     load_state_dict,
@@ -141,9 +144,8 @@ class SiteLoop:
         self._transfer_options = {"max_rate": max_rate, "progress": progress}
         if group is None and is_instance(model, "torch.distributed.fsdp", "FullyShardedDataParallel"):
             raise build_argument_error("a FullyShardedDataParallel model needs group= with the site's ranks")
-        check_supported_model(model)
         self._source_index = 0
-        self._group = find_group(list_model_tensors(model)) if group is None else group
+        self._group = find_site_group(model) if group is None else group
         self._cleanup: ExitStack | None = None
 
     def __enter__(self) -> Self:
@@ -168,6 +170,8 @@ class SiteLoop:
             cleanup.callback(self._training_check.end_iteration)
             worker = Worker(self._client, self._group, f"{loop_id}/upload")
             self._store = self._open_store(cleanup)
+            directory = self._state_directory
+            self._checkpoints = None if directory is None else Checkpoints(self._worker, directory)
             upload_options = {
                 **options,
                 "allow_unchanged": self._allow_unchanged,
@@ -190,7 +194,9 @@ class SiteLoop:
             cleanup.callback(self._uploader.close)
             self._builder = UpdateBuilder(pool, saves, may_stage=bool(self._store) and not self._low_memory)
             cleanup.callback(self._builder.close)
-            for update in self._uploader.restore_updates():
+            for update in self._uploader.restore_updates(
+                self._checkpoints.number if self._checkpoints else 0
+            ):
                 logger.info("Resuming the update that was trained from round %d", update.header.base)
                 self._uploads.append((update, self._uploader.start_upload(update, is_saved=True)))
             self._serial = max((update.header.serial for update, _ in self._uploads), default=0)
@@ -206,11 +212,16 @@ class SiteLoop:
     def __exit__(self, exception_class: object, *_exception: object) -> None:
         cleanup, self._cleanup, self._iteration = self._cleanup, None, None
         with cleanup or ExitStack():
-            while self._uploads and exception_class is None:
-                self._finish_upload()
-            if self._unsubmitted_round and exception_class is None and self._worker.rank == 0:
-                with suppress(RefusedError, AbortedError, UnavailableError):
-                    self._client.decline_round(self._unsubmitted_round)
+            if exception_class is None:
+                self._finish_rounds()
+
+    def _finish_rounds(self) -> None:
+        while self._uploads:
+            self._finish_upload()
+        round, self._unsubmitted_round = self._unsubmitted_round, None
+        if round and self._worker.rank == 0:
+            with suppress(RefusedError, AbortedError, UnavailableError):
+                self._client.decline_round(round)
 
     def _release_buffers(self, pool: BufferPool) -> None:
         self._base, self._committed_updates, self._frozen = None, [], FrozenTensors(pool)
@@ -240,13 +251,59 @@ class SiteLoop:
                 case _:
                     return
 
-    def submit(self, weight: int = 1, *, metrics: Metrics | None = None) -> None:
+    def load_result(self) -> int:
+        """Waits until each update has had its round, and loads the newest committed round up to `last_round`.
+
+        Call it after the last iteration, when the model has the site's own weights. It returns the round.
+        """
+        if self._cleanup is None:
+            raise build_argument_error("call SiteLoop.load_result inside its `with` block")
+        self._iteration = None
+        self._finish_rounds()
+        while True:
+            round, opened_at_ms = self._worker.run_on_first_rank("the wait for the result", self._find_result)
+            if self._base is None or (self._base.round, self._base.opened_at_ms) != (round, opened_at_ms):
+                self._cancel_download()
+                self._start_download(round)
+                error = self._downloader.future.exception()
+                if isinstance(error, RefusedError) and error.code != "expired":
+                    raise error
+                self._finish_download()
+            elif self._load_base("weights", []):
+                self._iteration = None
+                self._training_check.end_iteration()
+                return round
+
+    def _find_result(self) -> tuple[int, int]:
+        """Raises `TimeoutError` to be called again."""
+        if newest := find_newest_round(self._client, self._known_round):
+            if newest["round"] == self._last_round and is_live(newest) and not is_awaiting_offer(newest):
+                with suppress(AbortedError):
+                    self._client.wait_for_round(newest["round"], timeout=WAIT_TIMEOUT_SECONDS)
+            if view := find_last_result(self._client, newest["round"], self._last_round):
+                check_result_kind(view)
+                return view["round"], view["opened_at_ms"]
+        time.sleep(MAX_RETRY_DELAY_SECONDS)
+        raise TimeoutError
+
+    def submit(
+        self,
+        weight: int = 1,
+        *,
+        metrics: Metrics | None = None,
+        save_checkpoint: Callable[[Path], object] | None = None,
+    ) -> None:
         """Copies the model's weights or delta, whichever the rounds take, and uploads that in the background.
 
         An iteration that does not call this declines its round. The offer has rank 0's `metrics`.
+        `save_checkpoint` writes the program's own state, such as its optimizer, into the directory that it
+        gets. A restart finds both that and the update, or neither: see `find_checkpoint`.
         """
         if self._iteration is None or self._base is None:
             raise build_argument_error("call SiteLoop.submit at most once in each iteration")
+        checkpoints = self._checkpoints if save_checkpoint else None
+        if save_checkpoint and not checkpoints:
+            raise build_argument_error("save_checkpoint needs a SiteLoop with a state_directory")
         weight, *other_weights = self._worker.run_on_all_ranks("submit", lambda: convert_weight(weight))
         if set(other_weights) - {weight}:
             message = (
@@ -257,6 +314,7 @@ class SiteLoop:
         base, (kind, parents) = self._base, self._iteration
         model = self._worker.run_locally("the check of the training", lambda: self._check_training(base))
         check_tied_copies(self._worker, model)
+        checkpoint_number = checkpoints.write_next(save_checkpoint) if checkpoints and save_checkpoint else 0
         list_deltas = partial(self._list_deltas, parents)
         tensors = self._worker.run_locally(
             "the copy of the update",
@@ -268,6 +326,7 @@ class SiteLoop:
         header = UpdateHeader(self._serial, self._site, weight, kind, base.round, base.opened_at_ms, origin)
         header.loop_id, header.parent_serials = self._loop_id, [parent.header.serial for parent in parents]
         header.ended_round, header.metrics = self._ended_round, values
+        header.checkpoint_number = checkpoint_number
         header.parent_rounds = [
             update.header.round or 0
             for update in self._committed_updates
@@ -275,7 +334,10 @@ class SiteLoop:
         ]
         update = PendingUpdate(header, tensors)
         reference = base.tensors if kind == "weights" and self._group is None else None
-        self._uploads.append((update, self._uploader.start_upload(update, reference)))
+        before_offer = checkpoints.complete_next if checkpoints else None
+        self._uploads.append(
+            (update, self._uploader.start_upload(update, reference, before_offer=before_offer))
+        )
 
     def _check_training(self, base: Base) -> LocalModel:
         """Returns the model's tensors, unless the iteration has evidently not trained them from `base`."""
@@ -483,7 +545,6 @@ class SiteLoop:
 
     def _start_download(self, round: int | None = None) -> None:
         """Downloads `round`, or else the latest round once it is a new one."""
-        check_supported_model(self.model)
         self._requested_round = round
         after = self._downloaded_round if round is None else None
         self._downloader.start_download(self._select_shards(), self._base, round=round, after=after)
@@ -562,7 +623,6 @@ class SiteLoop:
         self, base: Base, values: Mapping[str, Any], deltas: list[Shards], kind: UpdateKind | None = None
     ) -> LocalModel:
         """Returns the model's tensors after the load. An iteration passes the `kind` of its update."""
-        check_supported_model(self.model)
         tensors = list_model_tensors(self._get_source())
         reshard_fsdp2_modules(tensors)
         model = LocalModel(select_shards(tensors), base.local_description, self._tied)

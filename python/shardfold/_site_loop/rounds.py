@@ -102,6 +102,14 @@ def list_bases(client: Client, view: RoundView) -> list[int]:
     return next(([earlier["round"]] for earlier in views if is_downloadable(earlier)), [])
 
 
+def find_last_result(client: Client, newest_round: int, last_round: int | None) -> RoundView | None:
+    """Returns the newest round up to `last_round` that can be downloaded, or else the newest of all."""
+    for round in (min(newest_round, last_round or newest_round), newest_round):
+        if view := next(filter(is_downloadable, iterate_earlier_rounds(client, round + 1)), None):
+            return view
+    return None
+
+
 def has_valid_start(client: Client, header: UpdateHeader, newest_round: int, bases: list[int]) -> bool:
     """Returns whether a round that accepts `bases` continues the model that the update was trained from.
 

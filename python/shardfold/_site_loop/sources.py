@@ -1,11 +1,15 @@
 """Lists the tensors of `model`, which can wrap the module or the adapter that the cluster stores."""
 
 from collections.abc import Mapping
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-from shardfold._sharding import is_distributed
+from shardfold._sharding import Shards, find_group, is_distributed
+from shardfold._site_loop.zero import list_module_tensors, select_partitions
 from shardfold._tensors import convert_model_errors, is_instance, name_tensors
 from shardfold.errors import build_argument_error
+
+if TYPE_CHECKING:
+    from torch.distributed import ProcessGroup
 
 # The module and class of each wrapper that prefixes the tensor names, and its attribute for the inner module.
 WRAPPERS = (
@@ -28,7 +32,7 @@ class PeftAdapter:
         import peft
 
         # PEFT would replace each DTensor with an all-gathered copy.
-        state = self._model.state_dict()
+        state = list_module_tensors(self._model)
         shards = {name: item.to_local() if is_distributed(item) else item for name, item in state.items()}
         tensor_by_id = {id(shards[name]): state[name] for name in state}
         adapter = peft.get_peft_model_state_dict(
@@ -58,15 +62,6 @@ def list_sources(model: Any) -> list[Any]:
     return [model]
 
 
-def check_supported_model(model: Any) -> None:
-    for name, parameter in model.named_parameters() if is_instance(model, "torch.nn", "Module") else ():
-        if hasattr(parameter, "ds_id"):
-            raise build_argument_error(
-                f"DeepSpeed ZeRO stage 3 has partitioned the tensor {name!r}, which SiteLoop cannot load; "
-                "use ZeRO stage 2 or FSDP2"
-            )
-
-
 def describe_adapter_remedy(model: Any) -> str | None:
     """A site's second adapter can be private, so the loop does not choose one."""
     model = list_sources(model)[0]
@@ -80,12 +75,23 @@ def describe_adapter_remedy(model: Any) -> str | None:
 
 def list_model_tensors(source: Any) -> Mapping[str, Any]:
     """`source` is a module, a function that returns tensors, or the tensors."""
-    source = getattr(source, "state_dict", source)
     with convert_model_errors(
         "list the model's tensors",
         "pass a module, its tensors, or a function without arguments that returns them",
     ):
-        return name_tensors(source() if callable(source) else source)
+        if hasattr(source, "state_dict"):
+            return select_partitions(name_tensors(list_module_tensors(source)))
+        return select_partitions(name_tensors(source() if callable(source) else source))
+
+
+def find_site_group(model: Any) -> "ProcessGroup | None":
+    """Returns the ranks among which `model` is sharded, if it is."""
+    tensors = list_model_tensors(model)
+    if not (isinstance(tensors, Shards) and tensors.parts):
+        return find_group(tensors)
+    import torch.distributed
+
+    return torch.distributed.group.WORLD
 
 
 def load_state_dict(source: Any, tensors: Mapping[str, Any]) -> None:

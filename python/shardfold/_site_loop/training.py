@@ -78,12 +78,16 @@ def refresh_deepspeed_masters(tensors: Mapping[str, Any]) -> None:
         return
     storages = set(map(identify_storage, tensors.values())) - {None}
     for engine in (module for module in find_modules() if isinstance(module, engine_class)):
-        refresh = getattr(vars(engine).get("optimizer"), "refresh_fp32_params", None)
-        if refresh and not storages.isdisjoint(map(identify_storage, engine.parameters())):
-            with convert_model_errors(
-                "refresh DeepSpeed's master weights", "create the engine in each iteration"
-            ):
-                refresh()
+        partitions = (getattr(parameter, "ds_tensor", parameter) for parameter in engine.parameters())
+        if storages.isdisjoint(map(identify_storage, partitions)):
+            continue
+        with convert_model_errors(
+            "refresh DeepSpeed's master weights", "create the engine in each iteration"
+        ):
+            # Stage 3 also keeps small parameters all-gathered.
+            for method_name in ("empty_partition_cache", "refresh_fp32_params"):
+                if method := getattr(vars(engine).get("optimizer"), method_name, None):
+                    method()
 
 
 def list_own_tensors(module: Any, kind: str) -> list[tuple[str, Any]]:

@@ -51,6 +51,8 @@ class UpdateHeader:
     ended_round: int = 0
     """The newest round that had ended by then. The other parents can enter only later ones."""
     metrics: dict[str, float] = field(default_factory=dict)
+    checkpoint_number: int = 0
+    """The program's checkpoint that must be complete before the offer, or 0."""
 
 
 @dataclass

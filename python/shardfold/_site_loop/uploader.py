@@ -68,8 +68,11 @@ class Uploader:
         self._saves.shutdown()
         self._feedback.close()
 
-    def restore_updates(self) -> list[PendingUpdate]:
-        """Returns the updates of which every rank has an intact part, and deletes the others."""
+    def restore_updates(self, checkpoint_number: int) -> list[PendingUpdate]:
+        """Returns the updates of which every rank has an intact part, and deletes the others.
+
+        The program resumes from `checkpoint_number`, so it repeats the training of a later one's update.
+        """
         store, worker = self._store, self._worker
         if store is None:
             return []
@@ -84,7 +87,10 @@ class Uploader:
         for update, *headers in zip(loaded, *headers_by_rank, strict=True):
             # A kill can leave an earlier round, which has left the update out, in the files of some ranks.
             round = max(header.pop("round", None) or 0 for header in headers)
-            if update and all(header == headers[0] for header in headers):
+            is_whole = all(header == headers[0] for header in headers)
+            if update and is_whole and not round and update.header.checkpoint_number > checkpoint_number:
+                logger.info("Discarding saved update %d: its checkpoint is incomplete", update.header.serial)
+            elif update and is_whole:
                 update.header.round = round or None
                 updates.append(update)
             elif update:
@@ -118,9 +124,14 @@ class Uploader:
         return any(serial in self._diverged_serials for serial in (header.serial, *header.parent_serials))
 
     def start_upload(
-        self, update: PendingUpdate, reference: Shards | None = None, *, is_saved: bool = False
+        self,
+        update: PendingUpdate,
+        reference: Shards | None = None,
+        *,
+        is_saved: bool = False,
+        before_offer: "Callable[[Future[None]], None] | None" = None,
     ) -> "Future[Receipt | None]":
-        """The result is None if no round includes the update."""
+        """The result is None if no round includes the update. `before_offer` runs here, with the save."""
         store = self._store
         self._headers[update.header.serial] = update.header
 
@@ -133,6 +144,8 @@ class Uploader:
                 update.tensors = store.pool.copy_buffers(update.tensors)
 
         saving = self._saves.submit(save_update)
+        if before_offer:
+            before_offer(saving)
 
         def run_upload() -> Receipt | None:
             self._worker.run_on_all_ranks("the save of an update", saving.result)

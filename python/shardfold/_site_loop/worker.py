@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 Value = TypeVar("Value")
 
 logger = logging.getLogger("shardfold")
+# A retry must not advance the global generator, which the training has seeded.
+_jitter = random.SystemRandom()
 
 MAX_RETRY_DELAY_SECONDS = 2.0
 # A wait for a round is repeated after this time, so that it cannot exceed `RANK_TIMEOUT_SECONDS`.
@@ -58,7 +60,7 @@ class Worker:
                 if not error.retryable:
                     raise
                 logger.warning("Repeating %s: %s", step, error)
-                self.cancellation.wait(random.uniform(0.5, 1) * MAX_RETRY_DELAY_SECONDS)
+                self.cancellation.wait(_jitter.uniform(0.5, 1) * MAX_RETRY_DELAY_SECONDS)
                 return []
 
         while True:

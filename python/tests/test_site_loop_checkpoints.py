@@ -1,0 +1,134 @@
+"""`save_checkpoint`, `find_checkpoint` and `load_result` of `SiteLoop`, and the parts of a flat shard."""
+
+import itertools
+import math
+from contextlib import suppress
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+from support import SUM_OF_DELTAS, TIMEOUT_SECONDS
+
+import shardfold
+from shardfold._site_loop.checkpoints import Checkpoints
+from shardfold._site_loop.zero import split_range
+
+pytestmark = pytest.mark.timeout(TIMEOUT_SECONDS)
+
+OPTIONS = {"sites": [1], "optimizer": SUM_OF_DELTAS, "min_sites": 1, "max_staleness": 1}
+
+
+@pytest.fixture(scope="module")
+def session_cluster():
+    with shardfold.LocalCluster(np.zeros(8, np.float32), [1, 2], aggregators=2, coordinators=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def base(operator):
+    """A round of zeros. The site can train from it, and no round takes its update yet."""
+    base = operator.publish(np.zeros(8, np.float32))["round"]
+    operator.abort_round(operator.open_round(base=base, **OPTIONS)["round"])
+    return base
+
+
+def open_loop(cluster, directory, site=1, **options):
+    client = cluster.connect_site(site)
+    return shardfold.SiteLoop(client, np.zeros(8, np.float32), state_directory=directory, **options)
+
+
+def submit_delta(loop, value):
+    loop.model += value
+    loop.submit(save_checkpoint=lambda directory: (directory / "value").write_text(str(value)))
+
+
+def read_checkpoint(directory):
+    checkpoint = shardfold.find_checkpoint(directory)
+    return checkpoint and int((checkpoint / "value").read_text())
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_restart_finds_both_the_update_and_its_checkpoint_or_neither(cluster, base, tmp_path, is_complete):
+    def complete_and_fail(checkpoints, saving):
+        saving.result()
+        if is_complete:
+            complete_next(checkpoints, saving)
+        raise InterruptedError
+
+    complete_next = Checkpoints.complete_next
+    with (
+        suppress(InterruptedError),
+        patch.object(Checkpoints, "complete_next", complete_and_fail),
+        open_loop(cluster, tmp_path) as loop,
+    ):
+        next(iter(loop))
+        submit_delta(loop, 2)
+    assert list(tmp_path.glob("rank-*/1.json"))
+    assert read_checkpoint(tmp_path) == (2 if is_complete else None)
+
+    round = cluster.connect_operator().open_round(base=base, **OPTIONS)["round"]
+    with open_loop(cluster, tmp_path, last_round=round) as loop:
+        for _ in loop:
+            submit_delta(loop, 10)
+        assert loop.load_result() == round
+    assert set(loop.model) == {read_checkpoint(tmp_path)} == {2 if is_complete else 10}
+
+
+def test_failed_checkpoint_leaves_the_iteration_and_the_previous_checkpoint(
+    cluster, operator, base, tmp_path
+):
+    def fail_to_save(directory):
+        (directory / "partial").touch()
+        raise OSError("the disk is full")
+
+    with open_loop(cluster, tmp_path) as loop:
+        for value in (1, 2):
+            round = operator.open_round(base=base, **OPTIONS)["round"]
+            next(iter(loop))
+            with pytest.raises(OSError, match="disk is full"):
+                loop.submit(save_checkpoint=fail_to_save)
+            assert read_checkpoint(tmp_path) == (value - 1 or None)
+            submit_delta(loop, value)
+            base = loop.load_result()
+            assert base == round
+    assert set(loop.model) == {3}
+    assert [path.name for path in tmp_path.glob("local-state-*/[!.]*")] == ["value"]
+
+    with pytest.raises(shardfold.InvalidInputError, match="another site"), open_loop(cluster, tmp_path, 2):
+        pass
+
+
+def test_checkpoint_needs_a_state_directory(cluster, base):
+    with open_loop(cluster, None) as loop:
+        next(iter(loop))
+        with pytest.raises(shardfold.InvalidInputError, match="state_directory"):
+            submit_delta(loop, 1)
+    with pytest.raises(shardfold.InvalidInputError, match="inside its `with` block"):
+        loop.load_result()
+
+
+@pytest.mark.parametrize(("last_round_offset", "expected"), [(None, 7), (0, 5), (9, 7)])
+def test_result_is_the_newest_round_up_to_last_round(cluster, operator, last_round_offset, expected):
+    rounds = {value: operator.publish(np.full(8, value, np.float32))["round"] for value in (5, 7)}
+    operator.open_round([2], base=rounds[7], min_sites=1, optimizer=SUM_OF_DELTAS)
+    last_round = None if last_round_offset is None else rounds[5] + last_round_offset
+    with open_loop(cluster, None, last_round=last_round) as loop:
+        assert loop.load_result() == rounds[expected]
+    assert set(loop.model) == {expected}
+
+
+@pytest.mark.parametrize("shape", [[], [5], [3, 4], [2, 3, 4], [3, 1, 2, 2]])
+def test_parts_of_a_range_cover_it_in_order(shape):
+    indexes = np.arange(math.prod(shape)).reshape(shape)
+    for start, end in itertools.combinations(range(indexes.size + 1), 2):
+        covered = []
+        for part in split_range(shape, start, end):
+            region = indexes[
+                tuple(
+                    slice(offset, offset + size)
+                    for offset, size in zip(part.offsets, part.sizes, strict=True)
+                )
+            ]
+            assert (list(region.shape), part.shard_offsets) == (part.sizes, [len(covered)])
+            covered += np.ravel(region).tolist()
+        assert covered == list(range(start, end))
