@@ -102,18 +102,26 @@ def test_download_outlasts_the_invitation_but_a_new_one_is_refused(cluster, work
     assert request_manifest(cluster, 4, 1, reader=8)["Error"]["code"] == "not_invited"
 
 
+def check_cached_reads(cluster, cache):
+    for site, round_number in [(2, 1), (3, 2)]:
+        fetch = cluster.run_command("fetch", cluster.get_output_path(), round=round_number, site=site)
+        assert fetch.expect_success()["cache_bytes"] > 0
+    refusal = cluster.run_command("fetch", cluster.get_output_path(), round=1, site=3, cache=cache.url)
+    refusal.expect_error(EXIT_REFUSED, "read_access")
+
+
 def test_cache_that_holds_a_round_serves_no_site_without_access(cluster, workload):
+    snapshots = save_coordinators(cluster)
     restrict_reads(cluster)
     for sites in ([1, 2], [2, 3]):
         commit_round(cluster, workload, sites)
     with contextlib.closing(Cache(cluster)) as cache:
         cluster.run_command("cache", "add", cache.start_process().url).expect_success()
-        for site, round_number in [(2, 1), (3, 2)]:
-            fetch = cluster.run_command("fetch", cluster.get_output_path(), round=round_number, site=site)
-            assert fetch.expect_success()["cache_bytes"] > 0
-        path = cluster.get_output_path()
-        refusal = cluster.run_command("fetch", path, round=1, site=3, cache=cache.url)
-        refusal.expect_error(EXIT_REFUSED, "read_access")
+        check_cached_reads(cluster, cache)
+        restore_coordinators(cluster, snapshots)
+        recover_after_all_reports(cluster)
+        cluster.wait_until_healthy()
+        check_cached_reads(cluster, cache)
 
     # The manifest of round 2 has the name and the keys of round 1 only for a site that may read both.
     for site, has_previous in [(2, True), (3, False)]:
@@ -161,3 +169,18 @@ def test_min_cohort_refuses_a_round_with_a_lower_min_sites(cluster, workload):
     submits[2] = workload.start_submit(cluster, 2, round_number, min_cohort=3)
     submits[3] = workload.start_submit(cluster, 3, round_number)
     workload.check_commit(cluster, round_number, submits)
+
+
+def test_min_cohort_holds_after_a_restore(cluster, workload):
+    snapshots = save_coordinators(cluster)
+    round_number = cluster.open_round([1, 2, 3], min_sites=2)
+    restore_coordinators(cluster, snapshots)
+    recover_after_all_reports(cluster)
+    assert cluster.show_round(round_number)["min_sites"] == 2
+
+    round_number = cluster.open_round([1, 2], min_sites=2)
+    refusal = workload.start_submit(cluster, 1, round_number, min_cohort=3).wait_for_exit()
+    assert refusal.expect_error(EXIT_REFUSED)["error"] == "small_cohort"
+    workload.check_commit(
+        cluster, round_number, workload.start_submits(cluster, round_number, [1, 2], min_cohort=2)
+    )

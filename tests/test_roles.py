@@ -41,6 +41,8 @@ ADMINISTRATION = [
     ("node", "remove", "aggregator-0", "--force"),
     ("operator", "revoke", "operator"),
     ("cache", "add", "http://cache.invalid"),
+    ("gateway", "clear"),
+    ("ca", "retire"),
     ("recover",),
 ]
 
@@ -55,6 +57,23 @@ def expect_role_refusal(cluster, profile, *arguments):
     assert error["error"] == "unauthorized"
 
 
+def check_administration(cluster, profile):
+    """Leaves the sites, the nodes and the operators as they are."""
+    directory = cluster.get_output_path().parent
+    for arguments in [
+        ("settings", "set", "--site-timeout=40s"),
+        ("site", "set", 1, "--max-weight=none"),
+        ("site", "add", 1, "--output-directory", directory),
+        ("operator", "add", "other", "--role=reader", "--output", directory / "other.toml"),
+        ("operator", "revoke", "other"),
+        ("gateway", "clear"),
+        ("node", "add", cluster.directory),
+        ("backup", "create", directory / "backup"),
+        ("recover",),
+    ]:
+        cluster.run_command(*arguments, profile=profile).expect_success()
+
+
 def check_rights(cluster, workload, profile, role):
     """Round 1 has all of `workload`."""
     for arguments in READS:
@@ -63,13 +82,25 @@ def check_rights(cluster, workload, profile, role):
     cluster.run_command("fetch", output_path, round=1, profile=profile).expect_success()
     workload.check_output(output_path)
 
-    for arguments in [*ROUND_CHANGES, ("model", "publish", output_path), ("round", "open")]:
+    updates = [f"--update={site}={path}" for site, path in workload.paths.items()]
+    cluster.run_command("verify", 1, *updates, profile=profile).expect_success()
+
+    def change_rounds(*arguments):
         if role == "reader":
             expect_role_refusal(cluster, profile, *arguments)
-        else:
-            result = cluster.run_command(*arguments, profile=profile).expect_success()
-    if role == "rounds":
-        cluster.run_command("round", "abort", result["round"], profile=profile).expect_success()
+            return 1
+        return cluster.run_command(*arguments, profile=profile).expect_success().get("round")
+
+    for arguments in ROUND_CHANGES:
+        change_rounds(*arguments)
+    change_rounds("round", "delete", change_rounds("model", "publish", output_path))
+    round_number = change_rounds("round", "open")
+    change_rounds("schedule", "set", "--every=1h")
+    change_rounds("schedule", "clear")
+    change_rounds("round", "abort", round_number)
+    change_rounds("round", "cutoff", round_number)
+    if role == "admin":
+        return check_administration(cluster, profile)
 
     secret_path = cluster.get_output_path(".toml")
     for arguments in [
@@ -83,22 +114,27 @@ def check_rights(cluster, workload, profile, role):
     assert list(secret_path.parent.iterdir()) == []
 
 
-@pytest.mark.parametrize("role", ["reader", "rounds"])
+@pytest.mark.parametrize("role", ["reader", "rounds", "admin"])
 def test_role_has_exactly_its_rights_after_a_renewal_and_a_restore(cluster, workload, role):
     workload.run_round(cluster)
     snapshots = save_coordinators(cluster)
     profile = add_operator(cluster, "alice", role=role)
     check_rights(cluster, workload, profile, role)
+    revoked = add_operator(cluster, "bob", role=role)
+    cluster.run_command("operator", "revoke", "bob").expect_success()
 
     cluster.run_command("renew", profile=profile).expect_success()
     restore_coordinators(cluster, snapshots)
     # The restored state has never heard of this operator.
     wait_for_warning(cluster, "suspended")
-    expect_role_refusal(cluster, profile, "recover", "--skip-silent")
+    if role != "admin":
+        expect_role_refusal(cluster, profile, "recover", "--skip-silent")
     recover_after_all_reports(cluster)
     cluster.wait_until_healthy()
     operators = cluster.run_command("operator", "list").expect_success()["operators"]
-    assert {item["name"]: item["role"] for item in operators} == {"alice": role, "operator": "admin"}
+    roles = {item["name"]: item["role"] for item in operators if not item["is_revoked"]}
+    assert roles == {"alice": role, "operator": "admin"}
+    cluster.run_command("round", "list", profile=revoked).expect_error(EXIT_REFUSED, "revoked")
     check_rights(cluster, workload, profile, role)
 
 
