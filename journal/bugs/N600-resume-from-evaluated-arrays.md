@@ -9,4 +9,6 @@
 **Fix.** That publish has the metric `is_flower_evaluation` in its offer, so the mark commits with it. A resumed run skips such a round, unless a later round has it as its base.
 A republish in a `finally` would not cover a kill, and a mark after the commit would leave a window. `shardfold fetch` still gets that round, whose `round show` has the metric.
 
+Under `--keep-rounds` 1 or 2, that publish also let retention delete the last global model (N602). It is now refused. A pin would outlast a killed ServerApp.
+
 **Test.** `test_run_that_is_interrupted_in_an_evaluation_does_not_resume_from_its_arrays` in python/tests/test_flower_strategy.py.

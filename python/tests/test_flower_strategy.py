@@ -375,6 +375,26 @@ def test_arrays_that_a_wrapper_only_evaluates_are_not_the_latest_round(
     assert grid.run_strategy({}, 1) == {"student": 4}
 
 
+@pytest.mark.parametrize(("expose_means", "keep_rounds", "expected"), [(True, 1, 3), (False, 2, 2)])
+def test_evaluation_of_other_arrays_is_refused_if_it_would_delete_the_global_model(
+    cluster, expose_means, keep_rounds, expected
+):
+    class ShiftedEvaluation(ShardfoldFedAvg):
+        def configure_evaluate(self, server_round, arrays, config, grid):
+            record = build_record({"student": arrays["student"].numpy() + 100})
+            return super().configure_evaluate(server_round, record, config, grid)
+
+    shardfold.run_command("settings", "set", keep_rounds=keep_rounds, profile=cluster.operator_profile)
+    grid = LocalGrid(cluster, lambda arrays: {"student": arrays["student"] + 1})
+    strategy = ShiftedEvaluation(
+        profile=cluster.operator_profile, fraction_evaluate=1.0, expose_means=expose_means
+    )
+    with pytest.raises(shardfold.InvalidInputError, match=f"--keep-rounds {keep_rounds + 1}"):
+        strategy.start(grid, build_record(build_ones("student")), 1)
+    shardfold.run_command("settings", "set", keep_rounds=3, profile=cluster.operator_profile)
+    assert grid.run_strategy({}, 1) == {"student": expected}
+
+
 @pytest.mark.parametrize(("expose_means", "expected"), [(True, 4), (False, 3)])
 def test_run_that_is_interrupted_in_an_evaluation_does_not_resume_from_its_arrays(
     cluster, expose_means, expected

@@ -171,6 +171,8 @@ class ShardfoldFedAvg(FedAvg):
             )
         if self._privacy:
             self._privacy.check_publication(arrays)
+        if is_evaluation:
+            self._check_retention()
         if not arrays:
             self._wait_for_live_round()
         model = self._waiting_operator.describe_model()
@@ -195,6 +197,16 @@ class ShardfoldFedAvg(FedAvg):
         if self._privacy and view and view["is_hidden_from_sites"]:
             _end_round(self._waiting_operator, view["round"], is_hidden=True)
         return base
+
+    def _check_retention(self) -> None:
+        """The last round to train from must outlast a hidden mean and the arrays of an evaluation."""
+        keep_rounds = (self._waiting_operator.get_status()["settings"] or {}).get("keep_rounds")
+        required_count = 3 if self._privacy else 2
+        if keep_rounds is not None and keep_rounds < required_count:
+            raise build_argument_error(
+                f"a wrapper evaluates other arrays than the global ones, and with keep_rounds={keep_rounds} "
+                f"their publish deletes those; run `shardfold settings set --keep-rounds {required_count}`"
+            )
 
     def _publish_result(self, arrays: ArrayRecord | None, is_final: bool) -> None:
         """Makes the run's global `arrays` the latest round, unless a wrapper may yet add noise to them."""
