@@ -5,6 +5,7 @@ mod commands;
 mod context;
 pub mod deploy;
 pub mod output;
+mod plan;
 mod progress;
 mod runtime;
 
@@ -92,7 +93,7 @@ enum Command {
     /// Run an aggregator node
     Aggregator(server::AggregatorArguments),
     /// Predict the round time and the period of given hardware, and what to add if they are too long
-    Plan(Box<bench::PlanArguments>),
+    Plan(Box<plan::PlanArguments>),
     /// Time and verify rounds of synthetic sites
     Bench(Box<bench::BenchArguments>),
     /// Run some of the sites of `bench`, which controls this process through standard input
@@ -181,7 +182,7 @@ async fn run_command(command: Command, context: &Context) -> CommandResult {
         Command::Deploy(command) => deploy::run_deploy_command(command, context).await,
         Command::Coordinator(arguments) => server::serve_coordinator(arguments, context).await,
         Command::Aggregator(arguments) => server::serve_aggregator(arguments, context).await,
-        Command::Plan(arguments) => bench::run_plan(*arguments, context).await,
+        Command::Plan(arguments) => plan::run_plan(*arguments, context).await,
         Command::Bench(arguments) => bench::run_bench(*arguments, context).await,
         Command::BenchWorker(_) => bench::run_worker().await,
         Command::BenchLink(arguments) => arguments.run_command().await,

@@ -1,26 +1,25 @@
 //! `bench` and `demo`: timed and verified rounds of synthetic sites that use the real client.
 
-mod arguments;
-mod bound;
+pub(crate) mod arguments;
+pub(crate) mod bound;
 mod caches;
 mod check;
 mod driver;
 mod history;
 mod kept_result;
-mod local;
+pub(crate) mod local;
 mod network;
 mod phases;
 mod pool;
-mod predict;
-mod preset;
+pub(crate) mod preset;
 mod report;
 mod site;
 mod site_runtimes;
-mod synthetic;
+pub(crate) mod synthetic;
 mod timeline;
 mod usage;
 mod worker;
-mod workload;
+pub(crate) mod workload;
 
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -34,7 +33,6 @@ use self::driver::Driver;
 use self::local::{DEFAULT_PARENT_DIRECTORY, TemporaryCluster};
 pub use self::network::LinkArguments;
 use self::phases::format_phases;
-pub use self::predict::{PlanArguments, run_plan};
 pub use self::preset::expand_workload;
 use self::report::Summary;
 pub use self::worker::{WorkerArguments, run_worker};

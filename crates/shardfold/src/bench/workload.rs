@@ -231,7 +231,7 @@ impl NodeFaults {
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+pub(crate) mod tests {
     use clap::FromArgMatches;
 
     use super::*;

@@ -31,11 +31,11 @@ use self::sizing::{
     MAX_AGGREGATOR_COUNT, MIN_AGGREGATOR_COUNT, Trial, format_fewest_aggregators, search_aggregator_count,
 };
 use self::timeline::build_sample_printer;
-use super::arguments::ABSENCE_CUTOFF_MARGIN;
-use super::bound::Capacity;
-use super::local::{Dtype, build_flat_layout};
-use super::preset::PresetArguments;
-use super::workload::{AggregatorSpeeds, NodeFaults, Workload, parse_fraction};
+use crate::bench::arguments::ABSENCE_CUTOFF_MARGIN;
+use crate::bench::bound::Capacity;
+use crate::bench::local::{Dtype, build_flat_layout};
+use crate::bench::preset::PresetArguments;
+use crate::bench::workload::{AggregatorSpeeds, NodeFaults, Workload, parse_fraction};
 use crate::context::Context;
 use crate::deploy::{AggregatorOptions, build_argument_error};
 use crate::output::{CommandResult, Output};
