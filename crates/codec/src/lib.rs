@@ -155,7 +155,9 @@ pub fn decode_block(
     remainder.copy_from_slice(take_bytes(&mut encoded, remainder.len())?);
     run_with_scratch(value_bytes, |scratch| match codec {
         Codec::Raw => Ok(()),
-        Codec::Narrow => narrow::decode_spans(&mut encoded, values),
+        Codec::Narrow => {
+            SpanReader::new(std::mem::take(&mut encoded), value_bytes).map(|mut spans| spans.read_bytes(values))
+        }
         Codec::Planes(format) => planes::decode_values(&mut encoded, format, scratch, values),
         Codec::Difference(format) => {
             let (mantissa_bits, encoded) = (format.get_mantissa_bits(), &mut encoded);

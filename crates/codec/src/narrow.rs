@@ -16,10 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use self::reader::take_header;
 pub use self::reader::{SpanReader, decompress_spans};
-use self::runs::decode_runs;
 pub use self::runs::select_lanes;
 use crate::microscaling::{decode_groups, encode_groups, round_groups};
-use crate::{DecodeError, Format, entropy, planes, run_with_scratch, take_bytes};
+use crate::{Format, entropy, planes, run_with_scratch};
 
 /// The values that share a scale. The formats call them a block, which here is the unit of transfer.
 pub(crate) const GROUP_LENGTH: usize = 32;
@@ -276,18 +275,4 @@ pub fn compress_spans(encoded: &[u8]) -> Option<Vec<u8>> {
         }
     }
     Some(output)
-}
-
-/// Compressed spans must pass `decompress_spans` first.
-pub(crate) fn decode_spans(encoded: &mut &[u8], mut block: &mut [u8]) -> Result<(), DecodeError> {
-    while !block.is_empty() {
-        let (Span { dtype, byte_count }, flags) = take_header(encoded, block.len())?;
-        let bytes = block.split_off_mut(..byte_count).expect("take_header has checked the size");
-        match flags {
-            0 => dtype.decode_values(take_bytes(encoded, dtype.count_encoded_bytes(bytes.len()))?, bytes),
-            RUNS_FLAG if dtype.get_group_bytes() == GROUP_BYTES => decode_runs(dtype, encoded, bytes)?,
-            _ => return Err(DecodeError("a span has a form that its dtype or size cannot have")),
-        }
-    }
-    Ok(())
 }

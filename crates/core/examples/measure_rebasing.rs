@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use shardfold_codec::{Codec, Span, UpdateDtype, decode_block, encode_spans, select_lanes};
+use shardfold_codec::{Span, UpdateDtype, encode_spans, select_lanes};
 use shardfold_core::arithmetic::Weighting;
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
 use shardfold_core::input_block::{InputBlock, add_blocks};
@@ -65,13 +65,10 @@ fn rebase_inputs(geometry: &Geometry, upstream: &[f32], inputs: &[(&[u8], Weight
             encode_spans(bytes, [Span { dtype: DTYPE, byte_count: bytes.len() }], &mut stored);
             let selection =
                 timer.time_stage("5 select lanes, on a site", || select_lanes(&stored, masked.mask.get_bytes()));
-            let (encoded, length) = selection.unwrap_or_default();
-            let mut packed = vec![0; length];
-            timer.time_stage("6 decode lanes", || decode_block(Codec::Narrow, &encoded, None, &mut packed)).unwrap();
-            (packed, weighting)
+            (selection.unwrap_or_default().0, weighting)
         };
         let packed: Vec<_> = inputs.iter().map(resend_lanes).collect();
-        assert!(timer.time_stage("7 add lanes", || masked.add_packed_lanes(geometry, LANES, &mut totals, &packed)));
+        assert!(timer.time_stage("6 add lanes", || masked.add_packed_lanes(geometry, LANES, &mut totals, &packed)));
         masked_count += masked.mask.count_lanes(LANES);
     }
     assert!(totals == expected);

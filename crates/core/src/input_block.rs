@@ -7,14 +7,15 @@ use std::ops::Range;
 
 use shardfold_codec::{DecodeError, SpanReader};
 
-use crate::arithmetic::{InvalidLane, STREAM_COUNT, Weighting, add_updates, validate_update};
+use crate::arithmetic::{InvalidLane, STREAM_COUNT, Weighting, add_runs, add_updates, validate_update};
 use crate::geometry::{Geometry, get_length};
+use crate::layout::LaneType;
 use crate::pooled_buffer::PooledBuffer;
 
 /// The terms of this many lanes of every input stay in the L2 cache. With a power of two, they would share the L1 cache's sets.
 pub(crate) const TILE_LANE_COUNT: usize = 33 * 32;
 
-/// The unread part of a block.
+/// The unread part of a block, or of its masked lanes, which have the same two forms.
 #[derive(Clone)]
 pub enum InputBlock<'a> {
     Raw(&'a [u8]),
@@ -79,8 +80,36 @@ pub(crate) fn add_tile(
     terms: Option<&mut [f32]>,
 ) -> Result<(), (usize, InvalidLane)> {
     let tile_bytes = get_length(&geometry.get_input_range(lanes.clone()));
-    let mut scratch = PooledBuffer::new(STREAM_COUNT * tile_bytes);
     let mut terms = terms.map(|terms| terms.chunks_mut(STREAM_COUNT * totals.len()));
+    visit_streams(inputs, tile_bytes, |first_index, streams| {
+        let (is_first, terms) = (is_first && first_index == 0, terms.as_mut().and_then(Iterator::next));
+        add_updates(geometry, lanes.clone(), totals, streams, is_first, terms)
+            .map_err(|(index, lane)| (first_index + index, lane))
+    })
+}
+
+/// Adds the next packed lanes of each input, which have `lane_type`, to `sums` and `terms`. Returns whether all are valid.
+pub(crate) fn add_packed_tile(
+    lane_type: LaneType,
+    sums: &mut [f32],
+    inputs: &mut [(InputBlock, Weighting)],
+    terms: &mut [f32],
+) -> bool {
+    let lane_count = sums.len();
+    let add_streams = |first_index: usize, streams: &[(&[u8], Weighting)]| {
+        let terms = terms[first_index * lane_count..].chunks_mut(lane_count);
+        add_runs(lane_type, sums, streams, 0, Some(terms)).then_some(()).ok_or(())
+    };
+    visit_streams(inputs, lane_count * lane_type.get_byte_width() as usize, add_streams).is_ok()
+}
+
+/// Calls `visit` with the next `tile_bytes` of up to `STREAM_COUNT` inputs at a time, and the index of the first.
+fn visit_streams<E>(
+    inputs: &mut [(InputBlock, Weighting)],
+    tile_bytes: usize,
+    mut visit: impl FnMut(usize, &[(&[u8], Weighting)]) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut scratch = PooledBuffer::new(STREAM_COUNT * tile_bytes);
     for (first_index, inputs) in (0..).step_by(STREAM_COUNT).zip(inputs.chunks_mut(STREAM_COUNT)) {
         let mut streams = [(&[][..], inputs[0].1); STREAM_COUNT];
         let stream_count = inputs.len();
@@ -89,9 +118,7 @@ pub(crate) fn add_tile(
         {
             *stream = (input.take_bytes(scratch), *weighting);
         }
-        let (is_first, terms) = (is_first && first_index == 0, terms.as_mut().and_then(Iterator::next));
-        add_updates(geometry, lanes.clone(), totals, &streams[..stream_count], is_first, terms)
-            .map_err(|(index, lane)| (first_index + index, lane))?;
+        visit(first_index, &streams[..stream_count])?;
     }
     Ok(())
 }
@@ -104,7 +131,7 @@ mod tests {
 
     use super::*;
     use crate::geometry::{RoundKind, VectorSpec};
-    use crate::layout::{LaneType, Segment};
+    use crate::layout::Segment;
 
     const LANE_COUNTS: [u64; 3] = [1500, 3, 2001];
 

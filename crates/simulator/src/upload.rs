@@ -189,8 +189,9 @@ impl Simulation {
                 assert!(fold.engine.handle_payload(site, row, payload, now), "site={site} {row:?}");
             }
             Message::Lanes(row, bytes, digests) => {
+                let length = bytes.len();
                 assert!(
-                    fold.engine.handle_payload(site, row, Payload::Lanes(bytes, digests), now),
+                    fold.engine.handle_payload(site, row, Payload::Lanes(bytes, length, digests), now),
                     "site={site} {row:?}"
                 );
             }

@@ -174,11 +174,13 @@ impl Driver {
                     *byte ^= 1 << (bit % 8);
                 }
                 self.masked_reply_count += 1;
+                let length = lanes.len();
                 assert!(self.engine.handle_payload(
                     site,
                     RowAddress { slice, block },
                     Payload::Lanes(
                         lanes,
+                        length,
                         BlockDigests { checksum, content_hash: Some(hash_block(buffer.get_bytes())) }
                     ),
                     self.now

@@ -54,7 +54,9 @@ impl BatchReader<'_> {
                 uploads.received_bytes.fetch_add(payload_bytes as u64, Ordering::Relaxed);
             }
             for reply in &mut batch.replies[decoded_count..] {
-                if let Some((wire_bytes, block_bytes)) = upload.decode_reply(reply).await? {
+                if let Reply::Payload(_, Payload::Lanes(lanes, decoded_length, _)) = reply {
+                    uploads.record_saved_bytes(*decoded_length - lanes.len());
+                } else if let Some((wire_bytes, block_bytes)) = upload.decode_reply(reply).await? {
                     if wire_bytes < block_bytes {
                         batch.saved_bytes += block_bytes - wire_bytes;
                         uploads.record_saved_bytes(block_bytes - wire_bytes);

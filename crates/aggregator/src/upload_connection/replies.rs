@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use shardfold_codec::{Codec, SpanReader, decode_block, decompress_spans};
+use shardfold_codec::{Codec, SpanReader, decompress_spans};
 use shardfold_core::digest::{ContentHashes, SliceProof};
 use shardfold_core::fold::{BlockDigests, Payload, RowAddress};
 use shardfold_core::geometry::{Geometry, get_length};
@@ -39,8 +39,8 @@ enum PartialPayload {
     Encoded(RowAddress, (Codec, Option<u64>), Buffer),
     /// A block in `Codec::Narrow`, which the pool keeps in that form.
     Narrow(RowAddress, BlockWriter),
-    /// The last field is the decoded length of narrow lanes.
-    Lanes(RowAddress, Vec<u8>, BlockDigests, Option<usize>),
+    /// With their length on the wire, and decoded.
+    Lanes(RowAddress, Vec<u8>, BlockDigests, [usize; 2]),
 }
 
 pub struct ReplyParser<'a> {
@@ -76,9 +76,7 @@ impl<'a> ReplyParser<'a> {
     pub fn parse_bytes(&mut self, mut bytes: &[u8], replies: &mut Vec<Reply>) -> io::Result<usize> {
         let mut payload_bytes = 0;
         // Masked lanes can be empty.
-        while !bytes.is_empty()
-            || matches!(&self.partial, Some(PartialPayload::Lanes(_, lanes, ..)) if lanes.is_empty())
-        {
+        while !bytes.is_empty() || matches!(&self.partial, Some(PartialPayload::Lanes(.., [0, _]))) {
             if let Some(partial) = self.partial.take() {
                 let length = bytes.len();
                 self.partial = self.fill_payload(partial, &mut bytes, replies)?;
@@ -138,11 +136,14 @@ impl<'a> ReplyParser<'a> {
             }
             UploadReply::Lanes { slice, block, length, checksum, content_hash, decoded_length } => {
                 self.take_credit(1)?;
-                let lanes = vec![0; self.check_length(slice, block, length)?];
+                if decoded_length.is_some_and(|decoded_length| decoded_length <= length) {
+                    return Err(build_protocol_error(format!("length={length} is not below decoded_length")));
+                }
+                let lengths = [length as usize, self.check_length(slice, block, decoded_length.unwrap_or(length))?];
+                // The allocator sorts free chunks by size, which takes long if they have many different ones.
+                let lanes = Vec::with_capacity(lengths[0].next_multiple_of(lengths[0].next_power_of_two().div_ceil(8)));
                 let digests = BlockDigests { checksum, content_hash };
-                let decoded_length =
-                    decoded_length.map(|length| self.check_length(slice, block, length)).transpose()?;
-                return Ok(Some(PartialPayload::Lanes(RowAddress { slice, block }, lanes, digests, decoded_length)));
+                return Ok(Some(PartialPayload::Lanes(RowAddress { slice, block }, lanes, digests, lengths)));
             }
             UploadReply::Proof { slice, proof } => replies.push(Reply::Proof(slice, proof)),
             UploadReply::ContentHashes(part) => replies.push(Reply::ContentHashes(part)),
@@ -186,7 +187,10 @@ impl<'a> ReplyParser<'a> {
                 writer.insert(BlockWriter::new(self.pool, block_bytes)).append_bytes(bytes)
             }
             PartialPayload::Encoded(.., buffer) => fill_bytes(bytes, &mut buffer.get_bytes_mut()[self.filled_count..]),
-            PartialPayload::Lanes(_, lanes, ..) => fill_bytes(bytes, &mut lanes[self.filled_count..]),
+            PartialPayload::Lanes(_, lanes, _, [length, _]) => {
+                lanes.extend_from_slice(bytes.split_off(..bytes.len().min(*length - lanes.len())).unwrap_or_default());
+                lanes.len() == *length
+            }
         };
         if !is_complete {
             self.filled_count += length - bytes.len();
@@ -207,12 +211,8 @@ impl<'a> ReplyParser<'a> {
                 let writer = self.expand_spans(writer, block_bytes)?;
                 replies.push(Reply::Narrow(row, writer.into_payload(row.block), wire_bytes, block_bytes));
             }
-            PartialPayload::Lanes(row, mut lanes, digests, decoded_length) => {
-                if let Some(length) = decoded_length {
-                    let encoded = std::mem::replace(&mut lanes, vec![0; length]);
-                    decode_block(Codec::Narrow, &encoded, None, &mut lanes)?;
-                }
-                replies.push(Reply::Payload(row, Payload::Lanes(lanes, digests)));
+            PartialPayload::Lanes(row, lanes, digests, [_, decoded_length]) => {
+                replies.push(Reply::Payload(row, Payload::Lanes(lanes, decoded_length, digests)));
             }
         }
         Ok(None)
@@ -251,7 +251,7 @@ mod tests {
         }
         let get_payload = |reply| match reply {
             Reply::Payload(row, Payload::Block(buffer, _)) => Some((row.block, buffer.get_bytes().to_vec())),
-            Reply::Payload(row, Payload::Lanes(lanes, _)) => Some((row.block, lanes)),
+            Reply::Payload(row, Payload::Lanes(lanes, ..)) => Some((row.block, lanes)),
             _ => None,
         };
         Ok(replies.into_iter().filter_map(get_payload).collect())

@@ -1,6 +1,8 @@
 //! The kernels for runs of up to a group's length. Each run loads and stores a whole group's width, so that no branch
 //! depends on its length, and the next run overwrites the surplus.
 
+use std::cell::RefCell;
+
 use super::{MIN_SCALE_EXPONENT, MIN_UNSHIFTED_SCALE_EXPONENT, get_element_type, pack_codes, unpack_codes};
 use crate::narrow::GROUP_LENGTH;
 
@@ -112,55 +114,70 @@ impl RunWriter {
     }
 }
 
+/// The unread part of a batch of runs.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RunReader<'a> {
+    /// The sum of the unread lengths.
+    pub value_count: usize,
+    lengths: &'a [u8],
+    scales: &'a [u8],
+    codes: &'a [u8],
+    /// The values that have been read of the first run, and of `codes`.
+    run_offset: usize,
+    code_offset: usize,
+}
+
 /// Has one entry for each value of a batch.
-pub(crate) struct RunBuffers {
-    units: [i16; CAPACITY],
+struct RunBuffers {
+    units: [i16; CAPACITY + GROUP_LENGTH],
     codes: [u8; CAPACITY],
 }
 
-impl RunBuffers {
-    pub fn new() -> Self {
-        Self { units: [0; _], codes: [0; _] }
-    }
-
-    pub fn decode_runs<const CODE_BYTES: usize>(
-        &mut self,
-        lengths: &[u8],
-        scales: &[u8],
-        codes: &[u8],
-        values: &mut [[u8; 4]],
-    ) {
-        decode_values::<CODE_BYTES>(self, lengths, scales, codes, values)
-    }
+thread_local! {
+    static BUFFERS: RefCell<Box<RunBuffers>> = RefCell::new(Box::new(RunBuffers { units: [0; _], codes: [0; _] }));
 }
 
-#[inline(always)]
-fn expand_scales<const CODE_BYTES: usize>(lengths: &[u8], scales: &[u8], units: &mut [i16; CAPACITY]) {
-    let mut run_units = [0; MAX_RUN_COUNT];
-    for (unit, &scale) in run_units.iter_mut().zip(scales) {
-        *unit = get_element_type::<CODE_BYTES>().compute_unit(i32::from(scale) + MIN_SCALE_EXPONENT);
+impl<'a> RunReader<'a> {
+    /// There are at most `MAX_RUN_COUNT` runs, which have `value_count` codes and are no longer than a group.
+    pub fn new(lengths: &'a [u8], scales: &'a [u8], codes: &'a [u8], value_count: usize) -> Self {
+        Self { value_count, lengths, scales, codes, run_offset: 0, code_offset: 0 }
     }
-    let mut offset = 0;
-    for (&length, &unit) in lengths.iter().zip(&run_units) {
-        units[offset..offset + GROUP_LENGTH].fill(unit);
-        offset += usize::from(length);
+
+    /// `values` has at most `value_count` elements.
+    pub fn read_values<const CODE_BYTES: usize>(&mut self, values: &mut [[u8; 4]]) {
+        BUFFERS.with_borrow_mut(|buffers| decode_values::<CODE_BYTES>(self, buffers, values));
+        (self.value_count, self.code_offset) = (self.value_count - values.len(), self.code_offset + values.len());
+    }
+
+    /// Returns the units of the next `count` values.
+    #[inline(always)]
+    fn expand_scales<'b, const CODE_BYTES: usize>(&mut self, count: usize, units: &'b mut [i16]) -> &'b [i16] {
+        let (start, end) = (self.run_offset, self.run_offset + count);
+        let (mut offset, mut run_count) = (0, 0);
+        for (&length, &scale) in self.lengths.iter().zip(self.scales) {
+            let unit = get_element_type::<CODE_BYTES>().compute_unit(i32::from(scale) + MIN_SCALE_EXPONENT);
+            units[offset..offset + GROUP_LENGTH].fill(unit);
+            if offset + usize::from(length) > end {
+                break;
+            }
+            (offset, run_count) = (offset + usize::from(length), run_count + 1);
+        }
+        (self.lengths, self.scales, self.run_offset) =
+            (&self.lengths[run_count..], &self.scales[run_count..], end - offset);
+        &units[start..end]
     }
 }
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
-fn decode_values<const CODE_BYTES: usize>(
-    buffers: &mut RunBuffers,
-    lengths: &[u8],
-    scales: &[u8],
-    codes: &[u8],
-    values: &mut [[u8; 4]],
-) {
-    expand_scales::<CODE_BYTES>(lengths, scales, &mut buffers.units);
-    if CODE_BYTES < GROUP_LENGTH {
-        unpack_codes(codes, &mut buffers.codes);
-    }
-    let codes = if CODE_BYTES < GROUP_LENGTH { &buffers.codes } else { codes };
-    for ((value, &code), &unit) in values.iter_mut().zip(codes).zip(&buffers.units) {
+fn decode_values<const CODE_BYTES: usize>(reader: &mut RunReader, buffers: &mut RunBuffers, values: &mut [[u8; 4]]) {
+    let (units, start) = (reader.expand_scales::<CODE_BYTES>(values.len(), &mut buffers.units), reader.code_offset);
+    let codes = if CODE_BYTES < GROUP_LENGTH {
+        unpack_codes(&reader.codes[start / 2..(start + values.len()).div_ceil(2)], &mut buffers.codes);
+        &buffers.codes[start % 2..]
+    } else {
+        &reader.codes[start..]
+    };
+    for ((value, &code), &unit) in values.iter_mut().zip(codes).zip(units) {
         *value = (u32::from(get_element_type::<CODE_BYTES>().decode_value(code, unit)) << 16).to_le_bytes();
     }
 }

@@ -1,6 +1,8 @@
 //! Reads the output of `encode_spans` in parts, so that a block is never held as float32.
 
+use super::runs::take_batch;
 use super::{COMPRESSED_FLAG, GROUP_BYTES, MIN_COMPRESSED_BYTES, RUNS_FLAG, Span, UpdateDtype, append_header};
+use crate::microscaling::runs::RunReader;
 use crate::{DecodeError, Format, entropy, planes, run_with_scratch, take_bytes};
 
 const CACHE_LINE_BYTES: usize = 64;
@@ -45,34 +47,50 @@ pub fn decompress_spans(mut encoded: &[u8], mut block_bytes: usize, output: &mut
     if encoded.is_empty() { Ok(capacity - unwritten.len()) } else { Err(DecodeError("it has trailing bytes")) }
 }
 
-/// Decodes consecutive ranges of one block.
+/// Decodes consecutive ranges of one block, or of its masked lanes.
 #[derive(Clone)]
 pub struct SpanReader<'a> {
     span: Span,
-    groups: &'a [u8],
     /// The decoded bytes of `span` that have been read.
     offset: usize,
-    later_spans: &'a [u8],
+    content: Content<'a>,
+    /// What follows `content`.
+    unread: &'a [u8],
+}
+
+#[derive(Clone, Copy)]
+enum Content<'a> {
+    /// All groups of the span.
+    Groups(&'a [u8]),
+    /// One batch of the span, and the last value that a read has cut.
+    Runs(RunReader<'a>, [u8; 4]),
 }
 
 impl<'a> SpanReader<'a> {
     /// Fails unless `encoded` consists of uncompressed spans that decode to `block_bytes`.
     pub fn new(encoded: &'a [u8], mut block_bytes: usize) -> Result<Self, DecodeError> {
         let span = Span { dtype: UpdateDtype::F32, byte_count: 0 };
-        let reader = Self { span, groups: &[], offset: 0, later_spans: encoded };
+        let reader = Self { span, offset: 0, content: Content::Groups(&[]), unread: encoded };
         let mut checked = reader.clone();
         while block_bytes > 0 {
             checked.start_next_span(block_bytes)?;
             block_bytes -= checked.span.byte_count;
+            let is_runs = matches!(checked.content, Content::Runs(..));
+            let mut value_count = if is_runs { checked.span.byte_count / 4 } else { 0 };
+            while value_count > 0 {
+                value_count -= take_batch(checked.span.dtype, &mut checked.unread, value_count)?.value_count;
+            }
         }
-        if checked.later_spans.is_empty() { Ok(reader) } else { Err(DecodeError("it has trailing bytes")) }
+        if checked.unread.is_empty() { Ok(reader) } else { Err(DecodeError("it has trailing bytes")) }
     }
 
     fn start_next_span(&mut self, max_byte_count: usize) -> Result<(), DecodeError> {
-        let (span, 0) = take_header(&mut self.later_spans, max_byte_count)? else {
-            return Err(DecodeError("a span is compressed or has runs"));
+        let (span, flags) = take_header(&mut self.unread, max_byte_count)?;
+        self.content = match flags {
+            0 => Content::Groups(take_bytes(&mut self.unread, span.dtype.count_encoded_bytes(span.byte_count))?),
+            RUNS_FLAG if span.dtype.get_group_bytes() == GROUP_BYTES => Content::Runs(RunReader::default(), [0; 4]),
+            _ => return Err(DecodeError("a span has a form that its dtype or size cannot have")),
         };
-        self.groups = take_bytes(&mut self.later_spans, span.dtype.count_encoded_bytes(span.byte_count))?;
         (self.span, self.offset) = (span, 0);
         Ok(())
     }
@@ -82,32 +100,66 @@ impl<'a> SpanReader<'a> {
         let output_bytes = output.len();
         while !output.is_empty() {
             let Span { dtype, byte_count } = self.span;
-            if self.offset == byte_count {
-                self.start_next_span(usize::MAX).expect("the block has these bytes");
-                continue;
-            }
-            let group_bytes = if dtype.is_f32() { 1 } else { dtype.get_group_bytes() };
-            let (skipped_count, available_count) =
-                (self.offset & (group_bytes - 1), output.len().min(byte_count - self.offset));
-            let groups = &self.groups[dtype.count_encoded_bytes(self.offset - skipped_count)..];
-            let is_cut = skipped_count > 0 || available_count < group_bytes;
-            let count = match is_cut {
-                true => available_count.min(group_bytes - skipped_count),
-                false => available_count & !(group_bytes - 1),
+            let available_count = output.len().min(byte_count - self.offset);
+            let part = &mut output[..available_count];
+            let count = match &mut self.content {
+                _ if part.is_empty() => {
+                    self.start_next_span(usize::MAX).expect("the block has these bytes");
+                    0
+                }
+                Content::Groups(groups) => read_groups(dtype, groups, self.offset, part),
+                Content::Runs(runs, _) if runs.value_count == 0 && self.offset.is_multiple_of(4) => {
+                    *runs = take_batch(dtype, &mut self.unread, usize::MAX).expect("the span has these bytes");
+                    0
+                }
+                Content::Runs(runs, cut_value) => read_runs(dtype, runs, (cut_value, self.offset % 4), part),
             };
-            let part = output.split_off_mut(..count).expect("count is within the output");
-            if is_cut {
-                let group = &mut [0; GROUP_BYTES][..group_bytes];
-                dtype.decode_values(&groups[..dtype.count_encoded_bytes(group_bytes)], group);
-                part.copy_from_slice(&group[skipped_count..][..count]);
-            } else {
-                dtype.decode_values(&groups[..dtype.count_encoded_bytes(count)], part);
-            }
-            self.offset += count;
+            (self.offset, output) = (self.offset + count, &mut output[count..]);
         }
         let [start, length] = [self.offset, output_bytes].map(|count| self.span.dtype.count_encoded_bytes(count));
-        prefetch_bytes(&self.groups[start..self.groups.len().min(start + length)]);
+        let next_bytes = if let Content::Groups(groups) = self.content { &groups[start..] } else { self.unread };
+        prefetch_bytes(&next_bytes[..length.min(next_bytes.len())]);
     }
+}
+
+/// Decodes whole groups from `offset` on, or a part of one. Returns how many bytes of `output` it has filled.
+fn read_groups(dtype: UpdateDtype, groups: &[u8], offset: usize, output: &mut [u8]) -> usize {
+    let group_bytes = if dtype.is_f32() { 1 } else { dtype.get_group_bytes() };
+    let (skipped_count, whole_count) = (offset & (group_bytes - 1), output.len() & !(group_bytes - 1));
+    let groups = &groups[dtype.count_encoded_bytes(offset - skipped_count)..];
+    if skipped_count == 0 && whole_count > 0 {
+        dtype.decode_values(&groups[..dtype.count_encoded_bytes(whole_count)], &mut output[..whole_count]);
+        return whole_count;
+    }
+    let group = &mut [0; GROUP_BYTES][..group_bytes];
+    dtype.decode_values(&groups[..dtype.count_encoded_bytes(group_bytes)], group);
+    copy_prefix(&group[skipped_count..], output)
+}
+
+/// The same for runs. `skipped_count` bytes of `cut_value` have been read.
+fn read_runs(
+    dtype: UpdateDtype,
+    runs: &mut RunReader,
+    (cut_value, skipped_count): (&mut [u8; 4], usize),
+    output: &mut [u8],
+) -> usize {
+    let read_values =
+        if dtype == UpdateDtype::Mxfp8 { RunReader::read_values::<32> } else { RunReader::read_values::<16> };
+    match (skipped_count, runs.value_count.min(output.len() / 4)) {
+        (0, 0) => read_values(runs, std::slice::from_mut(cut_value)),
+        (0, value_count) => {
+            read_values(runs, &mut output.as_chunks_mut().0[..value_count]);
+            return 4 * value_count;
+        }
+        _ => {}
+    }
+    copy_prefix(&cut_value[skipped_count..], output)
+}
+
+fn copy_prefix(source: &[u8], output: &mut [u8]) -> usize {
+    let count = source.len().min(output.len());
+    output[..count].copy_from_slice(&source[..count]);
+    count
 }
 
 /// A caller alternates between many blocks, and reads too little of each for the processor to detect a stream.
@@ -127,7 +179,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::narrow::encode_spans;
+    use crate::narrow::{encode_spans, select_lanes};
 
     /// Returns rounded spans of all dtypes, and their encoding.
     fn draw_block(random: &mut StdRng) -> (Vec<u8>, Vec<u8>) {
@@ -158,6 +210,24 @@ mod tests {
             let (expected, encoded) = draw_block(&mut random);
             let reader = SpanReader::new(&encoded, expected.len()).unwrap();
             assert!(read_in_parts(reader, expected.len(), part_bytes) == expected, "part_bytes={part_bytes}");
+        }
+    }
+
+    #[test]
+    fn read_masked_lanes_in_parts_of_any_size() {
+        let mut random = StdRng::seed_from_u64(3);
+        for (part_bytes, dtype) in (1..200).chain([4224, 20_000]).zip(UpdateDtype::ALL[1..].iter().copied().cycle()) {
+            let mut block = Vec::from_iter((0..10_000).flat_map(|_| random.random_range(-2.0..2.0f32).to_le_bytes()));
+            let (mut encoded, density) = (Vec::new(), random.random_range(0.02..1.3f64).min(1.0));
+            dtype.round_values(&mut block);
+            encode_spans(&block, [Span { dtype, byte_count: block.len() }], &mut encoded);
+            let flags = Vec::from_iter((0..block.len() / 4).map(|_| random.random_bool(density)));
+            let pack_flags = |flags: &[bool]| flags.iter().rev().fold(0, |byte, &flag| byte << 1 | u8::from(flag));
+            let (lanes, byte_count) = select_lanes(&encoded, &Vec::from_iter(flags.chunks(8).map(pack_flags))).unwrap();
+            let selected = block.chunks(4).zip(flags).filter(|(_, flag)| *flag);
+            let expected = Vec::from_iter(selected.flat_map(|(value, _)| value.to_vec()));
+            let reader = SpanReader::new(&lanes, byte_count).unwrap();
+            assert!(read_in_parts(reader, byte_count, part_bytes) == expected, "{dtype}: part_bytes={part_bytes}");
         }
     }
 

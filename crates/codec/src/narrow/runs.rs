@@ -5,13 +5,9 @@
 
 use std::ops::Range;
 
-use super::{GROUP_BYTES, GROUP_LENGTH, RUNS_FLAG, UpdateDtype, append_header, iterate_spans};
-use crate::microscaling::runs::{MAX_RUN_COUNT, RunBuffers, RunWriter};
+use super::{GROUP_LENGTH, RUNS_FLAG, UpdateDtype, append_header, iterate_spans};
+use crate::microscaling::runs::{MAX_RUN_COUNT, RunReader, RunWriter};
 use crate::{DecodeError, take_bytes};
-
-fn count_values(run_lengths: &[u8]) -> usize {
-    run_lengths.iter().map(|&length| usize::from(length)).sum()
-}
 
 /// Returns the bits of `mask` for each 32 of `lanes`.
 fn iterate_selections(mask: &[u8], lanes: Range<usize>) -> impl Iterator<Item = u32> {
@@ -68,19 +64,19 @@ fn select_bf16(codes: &[[u8; 2]], selections: impl Iterator<Item = u32>, output:
     count
 }
 
-/// `dtype` has groups.
-pub(super) fn decode_runs(dtype: UpdateDtype, encoded: &mut &[u8], values: &mut [u8]) -> Result<(), DecodeError> {
-    let (mut buffers, mut values) = (RunBuffers::new(), values.as_chunks_mut().0);
-    while !values.is_empty() {
-        let run_count = usize::from(take_bytes(encoded, 1)?[0]);
-        let (lengths, scales) = (take_bytes(encoded, run_count)?, take_bytes(encoded, run_count)?);
-        let are_valid = run_count <= MAX_RUN_COUNT && lengths.iter().max() <= Some(&(GROUP_BYTES as u8 / 4));
-        let batch = values.split_off_mut(..count_values(lengths)).filter(|_| are_valid);
-        let batch = batch.ok_or(DecodeError("a run has no valid length"))?;
-        match dtype {
-            UpdateDtype::Mxfp8 => buffers.decode_runs::<32>(lengths, scales, take_bytes(encoded, batch.len())?, batch),
-            _ => buffers.decode_runs::<16>(lengths, scales, take_bytes(encoded, batch.len().div_ceil(2))?, batch),
-        }
+/// Takes a batch of at most `max_value_count` values. `dtype` has groups.
+pub(super) fn take_batch<'a>(
+    dtype: UpdateDtype,
+    encoded: &mut &'a [u8],
+    max_value_count: usize,
+) -> Result<RunReader<'a>, DecodeError> {
+    let run_count = usize::from(take_bytes(encoded, 1)?[0]);
+    let (lengths, scales) = (take_bytes(encoded, run_count)?, take_bytes(encoded, run_count)?);
+    let value_count = usize::from(lengths.iter().fold(0, |sum: u16, &length| sum.wrapping_add(length.into())));
+    let max_length = usize::from(lengths.iter().copied().fold(0, u8::max));
+    if run_count > MAX_RUN_COUNT || max_length > GROUP_LENGTH || value_count > max_value_count {
+        return Err(DecodeError("a run has no valid length"));
     }
-    Ok(())
+    let code_bytes = if dtype == UpdateDtype::Mxfp8 { value_count } else { value_count.div_ceil(2) };
+    Ok(RunReader::new(lengths, scales, take_bytes(encoded, code_bytes)?, value_count))
 }

@@ -37,8 +37,8 @@ const DEADLOCK_TICK_COUNT: u32 = 20;
 pub enum Payload<B> {
     /// In the stored form of `InputBlock`.
     Block(B, SliceChecksum),
-    /// The site has computed these digests.
-    Lanes(Vec<u8>, BlockDigests),
+    /// In either form of `InputBlock`, with their decoded length. The site has computed these digests.
+    Lanes(Vec<u8>, usize, BlockDigests),
 }
 
 /// What one round leaves to the next.
@@ -471,11 +471,11 @@ impl<B: BlockBuffer> RoundFold<B> {
                 progress.record_payload(site, length as u64, is_resent);
                 intake.deliver_block(context, &self.admission.grants, (index, row), (buffer, length, checksum));
             }
-            Payload::Lanes(lanes, mut digests) => {
+            Payload::Lanes(lanes, length, mut digests) => {
                 digests.content_hash.take_if(|_| !state.offer.has_content_proof);
-                let Some(task) = state.take_lane_request(address, lanes.len()) else { return false };
-                progress.record_payload(site, lanes.len() as u64, true);
-                progress.masked_bytes += lanes.len() as u64;
+                let Some(task) = state.take_lane_request(address, length) else { return false };
+                progress.record_payload(site, length as u64, true);
+                progress.masked_bytes += length as u64;
                 sums.handle_lanes(context, (task, address.block), site, (lanes, digests));
             }
         }

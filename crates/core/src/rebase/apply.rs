@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use super::SUMMARY_LANE_BYTES;
 use super::lane::{Float32, Format, LaneSummary};
-use super::mask::{self, LaneMask};
-use super::summarize::{TILE_LANE_COUNT, add_terms, select_word, summarize_terms};
-use crate::arithmetic::{Weighting, add_runs};
+use super::mask::LaneMask;
+use super::summarize::{add_terms, select_word, summarize_terms};
+use crate::arithmetic::Weighting;
 use crate::geometry::Geometry;
+use crate::input_block::{InputBlock, TILE_LANE_COUNT, add_packed_tile};
 use crate::layout::LaneType;
 use crate::pooled_buffer::PooledBuffer;
 
@@ -85,9 +86,12 @@ impl MaskedSummary {
         totals: &mut [f32],
         inputs: &[(Vec<u8>, Weighting)],
     ) -> bool {
-        let inputs: Vec<_> = inputs.iter().map(|(packed, weighting)| (&packed[..], *weighting)).collect();
+        let packed_bytes = self.mask.count_packed_bytes(geometry, lanes.clone());
+        let inputs =
+            inputs.iter().map(|(packed, weighting)| Some((InputBlock::new(packed, packed_bytes).ok()?, *weighting)));
+        let Some(mut inputs) = inputs.collect::<Option<Vec<_>>>() else { return false };
         let mut new_exponents = [0; TILE_LANE_COUNT];
-        let (mut words, mut lane_offset, mut byte_offset, mut is_valid) = (vec![0; self.exponents.len()], 0, 0, true);
+        let (mut words, mut lane_offset, mut is_valid) = (vec![0; self.exponents.len()], 0, true);
         if let Some((mask, SelectedSummaries { words, exponents })) = &self.deferred {
             let lanes = mask.list_lanes();
             let mut values = gather_lanes(totals, &lanes);
@@ -106,7 +110,10 @@ impl MaskedSummary {
                 let (terms, scratch) = scratch.get_floats_mut().split_at_mut(inputs.len() * lane_count);
                 let (sums, values) = scratch.split_at_mut(lane_count);
                 sums.fill(0.0);
-                is_valid &= add_runs(run.lane_type, sums, &inputs, byte_offset, Some(terms.chunks_mut(lane_count)));
+                is_valid &= add_packed_tile(run.lane_type, sums, &mut inputs, terms);
+                if !is_valid {
+                    return;
+                }
                 values.iter_mut().zip(selected).for_each(|(value, &lane)| *value = totals[lane as usize]);
                 add_terms(terms, values);
                 values.iter().zip(selected).for_each(|(value, &lane)| totals[lane as usize] = *value);
@@ -119,8 +126,7 @@ impl MaskedSummary {
                 for ((word, &exponent), &sum) in words.iter_mut().zip(exponents).zip(&*sums) {
                     *word = select_word(*word, exponent, sum);
                 }
-                (lane_offset, byte_offset) =
-                    (lane_offset + lane_count, byte_offset + lane_count * mask::get_width(&run));
+                lane_offset += lane_count;
             }
         });
         is_valid && hash_words(&words) == self.word_hash

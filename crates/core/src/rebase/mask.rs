@@ -109,7 +109,7 @@ fn list_set_bits(mask: &LaneMask) -> Vec<u32> {
     selected
 }
 
-pub(super) fn get_width(run: &Run) -> usize {
+fn get_width(run: &Run) -> usize {
     run.lane_type.get_byte_width() as usize
 }
 

@@ -5,8 +5,7 @@ use std::ops::Range;
 use super::lane::{Float32, LaneSummary, Trajectory, UNUSABLE_EXPONENT};
 use crate::arithmetic::{InvalidLane, Weighting};
 use crate::geometry::Geometry;
-pub(super) use crate::input_block::TILE_LANE_COUNT;
-use crate::input_block::{InputBlock, add_tile};
+use crate::input_block::{InputBlock, TILE_LANE_COUNT, add_tile};
 use crate::pooled_buffer::PooledBuffer;
 
 /// The trajectories of this many lanes stay in vector registers.
