@@ -66,6 +66,7 @@ pub struct Statistics {
     /// How often a stalled site left or rejoined an aggregator's chain.
     pub suspect_change_count: u64,
     pub spool_read_count: u64,
+    pub narrow_block_count: u64,
     pub discarded_sum_count: u64,
     pub surplus_deletion_count: u64,
     pub quarantine_deletion_count: u64,
@@ -111,6 +112,7 @@ impl std::iter::Sum for Statistics {
             slice_move_count: total.slice_move_count + run.slice_move_count,
             rebased_row_count: total.rebased_row_count + run.rebased_row_count,
             suspect_change_count: total.suspect_change_count + run.suspect_change_count,
+            narrow_block_count: total.narrow_block_count + run.narrow_block_count,
             spool_read_count: total.spool_read_count + run.spool_read_count,
             discarded_sum_count: total.discarded_sum_count + run.discarded_sum_count,
             surplus_deletion_count: total.surplus_deletion_count + run.surplus_deletion_count,

@@ -109,6 +109,7 @@ impl Simulation {
             let index = get_site_index(site);
             let has_nan = self.draw_fault(0.01);
             let (mut update, is_norm_understated) = self.draw_update(&geometry, has_nan);
+            update.narrow_values(&geometry, round.update_rules.dtype);
             update.offer.has_content_proof |= self.config.settings.is_content_proof_required;
             let (base, update) = (self.draw_declaration(round, site, &mut update), Rc::new(update));
             let corruption_probability = if self.draw_fault(0.04) { 0.05 } else { 0.0 };

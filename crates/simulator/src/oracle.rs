@@ -15,7 +15,7 @@ use shardfold_core::layout::LaneType;
 use shardfold_core::statistics::PartialStatistics;
 use shardfold_core::step::{Algorithm, Optimizer};
 use shardfold_core::sum_name::SumKind;
-use shardfold_core::update_kind::UpdateKind;
+use shardfold_core::update_kind::{UpdateDtype, UpdateKind};
 
 use crate::values::ValueGenerator;
 
@@ -53,6 +53,32 @@ fn iterate_lane_types(geometry: &Geometry, lanes: Range<u64>) -> impl Iterator<I
     geometry.iterate_runs(lanes).flat_map(|run| std::iter::repeat_n(run.lane_type, run.lane_count as usize))
 }
 
+/// Returns `bytes` as one span of `Codec::Narrow`, which has the upper halves of float32 values if `is_rounded`.
+pub(crate) fn encode_span(bytes: &[u8], is_rounded: bool) -> Vec<u8> {
+    let dtype = if is_rounded { UpdateDtype::BF16 } else { UpdateDtype::F32 };
+    let content = bytes.iter().enumerate().filter(|(index, _)| !is_rounded || index % 4 >= 2).map(|(_, &byte)| byte);
+    [dtype as u8].into_iter().chain((bytes.len() as u32).to_le_bytes()).chain(content).collect()
+}
+
+/// Rounds the float32 lanes of a narrow update's block toward zero, and returns its spans if they are shorter than `bytes`.
+/// Every narrow dtype is BF16 here, because a simulated block has fewer lanes than a Microscaling group.
+pub(crate) fn store_block(
+    geometry: &Geometry,
+    lanes: Range<u64>,
+    dtype: UpdateDtype,
+    bytes: &mut [u8],
+) -> Option<Vec<u8>> {
+    let mut spans = (!dtype.is_f32()).then(Vec::new)?;
+    for run in geometry.iterate_runs(lanes) {
+        let bytes =
+            &mut bytes[run.input_offset as usize..][..(run.lane_count * run.lane_type.get_byte_width()) as usize];
+        let is_rounded = run.lane_type == LaneType::F32;
+        bytes.chunks_mut(4).filter(|_| is_rounded).for_each(|value| value[..2].fill(0));
+        spans.extend(encode_span(bytes, is_rounded));
+    }
+    (spans.len() < bytes.len()).then_some(spans)
+}
+
 impl Values {
     fn get_values(&self, lanes: Range<u64>) -> Cow<'_, [f32]> {
         match self {
@@ -72,16 +98,35 @@ impl Values {
 }
 
 impl Update {
-    fn new(geometry: &Geometry, values: Values, weight: u64) -> Self {
+    fn new(geometry: &Geometry, values: Values, offer: Offer) -> Self {
         let compute_digest = |slice| {
             let mut digests = InputDigests::default();
             for block in 0..geometry.get_block_count(slice) {
-                digests.append_block(InputDigests::from_block(block, &values.encode_block(geometry, slice, block)));
+                let (lanes, mut bytes) =
+                    (geometry.get_block_lanes(slice, block), values.encode_block(geometry, slice, block));
+                let stored = store_block(geometry, lanes, offer.update_dtype, &mut bytes);
+                digests.append_block(InputDigests::from_block(block, stored.as_ref().unwrap_or(&bytes)));
             }
             digests.finish_slice()
         };
         let tree = DigestTree::new(&geometry.iterate_slices().map(compute_digest).collect::<Vec<_>>());
-        Self { offer: Offer { weight, digest: tree.get_root(), ..Offer::default() }, tree, values }
+        Self { offer: Offer { digest: tree.get_root(), ..offer }, tree, values }
+    }
+
+    /// Declares `update_dtype`, and rounds the values as `store_block` does.
+    pub(crate) fn narrow_values(&mut self, geometry: &Geometry, update_dtype: UpdateDtype) {
+        if !update_dtype.is_f32() {
+            let (lanes, offer) = (0..geometry.lane_count, Offer { update_dtype, ..self.offer });
+            let mut values = self.values.get_values(lanes.clone()).into_owned();
+            for (value, _) in values
+                .iter_mut()
+                .zip(iterate_lane_types(geometry, lanes))
+                .filter(|(_, lane_type)| *lane_type == LaneType::F32)
+            {
+                *value = f32::from_bits(value.to_bits() & !0xffff);
+            }
+            *self = Self::new(geometry, Values::Stored(values), offer);
+        }
     }
 
     /// Magnitudes and weights vary widely, so that any other order of addition changes the result.
@@ -106,7 +151,8 @@ impl Update {
         let statistics = (averaged.map(|(lane_type, &value)| round_value(lane_type, value).abs().max(0.0)))
             .map(|max_magnitude| PartialStatistics { sum_of_squares: f64::from(max_magnitude).powi(2), max_magnitude })
             .reduce(PartialStatistics::merge_statistics);
-        let mut update = Self::new(geometry, Values::Stored(values), random.random_range(4..max_weight));
+        let offer = Offer { weight: random.random_range(4..max_weight), ..Offer::default() };
+        let mut update = Self::new(geometry, Values::Stored(values), offer);
         update.offer.statistics = statistics.map(Into::into);
         // The others stand for clients before 0.5.0.
         update.offer.has_content_proof = !update.offer.weight.is_multiple_of(4);
@@ -114,7 +160,7 @@ impl Update {
     }
 
     pub(crate) fn from_generator(geometry: &Geometry, generator: ValueGenerator, weight: u64) -> Self {
-        Self::new(geometry, Values::Generated(generator), weight)
+        Self::new(geometry, Values::Generated(generator), Offer { weight, ..Offer::default() })
     }
 
     /// Returns the norm of the averaged values, whatever the offer says.

@@ -9,6 +9,7 @@ use shardfold_core::fold::{BlockDigests, RowAddress};
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::RoundId;
+use shardfold_core::layout::LaneType;
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::data::UploadCommand;
 use shardfold_core::protocol::report::SiteReport;
@@ -17,7 +18,7 @@ use shardfold_core::protocol::view::{SiteOutcome, SiteView};
 use crate::Simulation;
 use crate::config::{get_aggregator_name, get_site_id, parse_aggregator_index};
 use crate::events::{MILLISECOND, Process, SECOND};
-use crate::oracle::Update;
+use crate::oracle::{Update, encode_span, store_block};
 use crate::upload::{Connection, Message};
 
 const RECONNECT_INTERVAL: u64 = 250 * MILLISECOND;
@@ -240,29 +241,39 @@ impl Simulation {
             Some(UploadCommand::Pull { slice, first_block, block_count }) => {
                 for block in first_block..first_block + block_count {
                     let row = RowAddress { slice, block };
-                    let bytes = self.read_block(&submission, row);
-                    self.send_to_aggregator(connection, Message::Block(row, bytes));
+                    let (bytes, spans) = self.read_block(&submission, row);
+                    self.send_to_aggregator(connection, Message::Block(row, spans.unwrap_or(bytes)));
                 }
             }
             Some(UploadCommand::PullLanes { slice, block, mask, omits_content_hash }) => {
                 let (row, geometry) = (RowAddress { slice, block }, &submission.geometry);
-                let bytes = self.read_block(&submission, row);
-                let lanes = mask.pack_lanes(geometry, geometry.get_block_lanes(slice, block), &bytes);
+                let ((bytes, spans), block_lanes) =
+                    (self.read_block(&submission, row), geometry.get_block_lanes(slice, block));
+                let lanes = mask.pack_lanes(geometry, block_lanes.clone(), &bytes);
+                let is_rounded =
+                    spans.is_some() && geometry.iterate_runs(block_lanes).all(|run| run.lane_type == LaneType::F32);
+                let (length, bytes) = (lanes.len(), spans.unwrap_or(bytes));
+                let lanes =
+                    is_rounded.then(|| encode_span(&lanes, true)).filter(|span| span.len() < length).unwrap_or(lanes);
                 let digests = BlockDigests {
                     checksum: SliceChecksum::from_block(block, &bytes),
                     content_hash: (submission.update.offer.has_content_proof && !omits_content_hash)
                         .then(|| hash_block(&bytes)),
                 };
-                self.send_to_aggregator(connection, Message::Lanes(row, lanes, digests));
+                self.send_to_aggregator(connection, Message::Lanes(row, lanes, length, digests));
             }
         }
     }
 
-    fn read_block(&mut self, submission: &Submission, row: RowAddress) -> Vec<u8> {
+    /// Returns the block's bytes, and its stored form if that is narrow.
+    fn read_block(&mut self, submission: &Submission, row: RowAddress) -> (Vec<u8>, Option<Vec<u8>>) {
         let mut bytes = submission.update.get_block(&submission.geometry, row.slice, row.block);
         if self.random.random_bool(submission.corruption_probability) {
             self.flip_random_bit(&mut bytes);
         }
-        bytes
+        let (geometry, dtype) = (&submission.geometry, submission.update.offer.update_dtype);
+        let spans = store_block(geometry, geometry.get_block_lanes(row.slice, row.block), dtype, &mut bytes);
+        self.statistics.narrow_block_count += u64::from(spans.is_some());
+        (bytes, spans)
     }
 }

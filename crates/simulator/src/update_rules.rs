@@ -56,7 +56,6 @@ impl Simulation {
             options.optimizer.iter_mut().for_each(|optimizer| optimizer.updates = UpdateKind::Deltas);
             options.updates = Some(UpdateKind::Deltas);
             options.max_staleness = self.random.random_range(0..=MAX_STALENESS);
-            // The state machines see only the declaration, so the sites do not round their values.
             let state = self.get_state();
             if state.has_feature_version(FeatureVersion::V7)
                 && state.get_model().layout.tensors.iter().any(TensorSpec::is_narrowable)
@@ -79,7 +78,6 @@ impl Simulation {
 
     /// Declares a kind in `update`, and returns the base that `site` declares. Some are invalid.
     pub(crate) fn draw_declaration(&mut self, round: &Round, site: SiteId, update: &mut Update) -> Option<RoundId> {
-        update.offer.update_dtype = round.update_rules.dtype;
         if !self.uses_update_rules() || round.shape.kind.is_publish() {
             update.offer.updates = round.update_rules.is_kind_required.then(|| round.get_update_kind());
             return round.base;

@@ -29,14 +29,15 @@ pub(crate) enum Message {
     Proof(SliceIndex, SliceProof),
     ContentHashes(Vec<ContentHashes>),
     Block(RowAddress, Vec<u8>),
-    Lanes(RowAddress, Vec<u8>, BlockDigests),
+    /// With their decoded length.
+    Lanes(RowAddress, Vec<u8>, usize, BlockDigests),
     Pong,
     Disconnect,
 }
 
 impl Message {
     fn get_byte_count(&self) -> usize {
-        if let Self::Block(_, bytes) | Self::Lanes(_, bytes, _) = self { bytes.len() } else { 0 }
+        if let Self::Block(_, bytes) | Self::Lanes(_, bytes, ..) = self { bytes.len() } else { 0 }
     }
 }
 
@@ -188,8 +189,7 @@ impl Simulation {
                 let payload = Payload::Block(Buffer::new(&pool, &bytes), SliceChecksum::from_block(row.block, &bytes));
                 assert!(fold.engine.handle_payload(site, row, payload, now), "site={site} {row:?}");
             }
-            Message::Lanes(row, bytes, digests) => {
-                let length = bytes.len();
+            Message::Lanes(row, bytes, length, digests) => {
                 assert!(
                     fold.engine.handle_payload(site, row, Payload::Lanes(bytes, length, digests), now),
                     "site={site} {row:?}"

@@ -49,7 +49,7 @@ fn admit_only_valid_offers_under_random_faults() {
     let run_or_panic = |seed| run_seed(seed).unwrap_or_else(|violation| panic!("{violation}"));
     let statistics: Statistics = (10_400..10_600).into_par_iter().map(run_or_panic).sum();
     assert!(
-        statistics.stale_offer_count >= 20 && statistics.recovery_count > 0,
+        statistics.stale_offer_count >= 20 && statistics.narrow_block_count >= 1000 && statistics.recovery_count > 0,
         "the seeds miss a path: {statistics:?}"
     );
 }
