@@ -76,6 +76,20 @@ A site whose reads hang keeps its heartbeats and, until it gets credit, its pong
 
 In the simulator, a round of 40 s takes 46 to 63 s when the storage of 45% of 200 or of 1,800 sites hangs, at a timeout of 30 s. No run on real processes hung many sites' storage.
 
+## Sites that reach no aggregator
+
+Such a region held a round until its deadline ([N440](bugs/N440-region-without-aggregators.md)). Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Count them as missing, like frozen sites | A failure of the aggregators' public network would drop all remaining sites after 45 s. Heartbeats show that those sites are alive, so waiting is right |
+| Probe with a sample of the waiting sites | It shows that the cluster works, but the region is still found one range at a time. No waiting site is left if the region has the last IDs |
+| All sites dial all aggregators | 2.6 million handshakes at 10,000 x 256, just when the cluster's network returns |
+| One probe for each site, valid for the round | If the cluster's network fails next, healthy sites are dropped on old evidence |
+| **One probe for each site, 16 of which continue, accepted sites included** | A site that fails its probe dials all aggregators only while most others succeed. It needs no new message, so clients of 0.6.0 take part |
+
+In the simulator, a round of 40 s takes 43 to 69 s when 45% of 200 or of 1,800 sites are isolated after 8 s, at a timeout of 30 s. When 75% or all are isolated for 200 s, nobody is dropped.
+
 ## Both holders of the accepted sum
 
 The round waited without bound. Going on from the waiting sites' updates would withdraw an acceptance, and sites may leave once they have one, so it

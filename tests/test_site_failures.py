@@ -1,7 +1,9 @@
 """The failure table's rows about sites."""
 
+import os
 import signal
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -183,4 +185,30 @@ def test_pause_of_a_site_does_not_use_up_its_leader_timeout(cluster, workload):
     cluster.wait_until_healthy()
     submits[1].send_signal(signal.SIGCONT)
     submits |= workload.start_submits(cluster, round_number, workload.sites[1:])
+    workload.check_commit(cluster, round_number, submits)
+
+
+@pytest.mark.parametrize("has_earlier_clients", [False, True])
+def test_last_sites_that_reach_no_aggregator_are_dropped_before_the_deadline(
+    start_cluster, tmp_path, has_earlier_clients
+):
+    """Only the accepted sites can show that the aggregators are reachable."""
+    if has_earlier_clients and "SHARDFOLD_PREVIOUS_BINARY" not in os.environ:
+        pytest.skip("SHARDFOLD_PREVIOUS_BINARY is not set")
+    workload = Workload(tmp_path / "updates", range(1, 8), element_count=10_000)
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
+    isolated_sites = [5, 6, 7]
+    for site in isolated_sites:
+        for index in range(4):
+            cluster.network.cut_link(f"site-{site}", cluster.get_listen_ports(f"aggregator-{index}"))
+    round_number = cluster.open_round(pass_size=1, deadline="1h")
+    binary = cluster.binary
+    if has_earlier_clients:
+        cluster.binary = Path(os.environ["SHARDFOLD_PREVIOUS_BINARY"])
+    submits = workload.start_submits(cluster, round_number)
+    cluster.binary = binary
+    for site in isolated_sites:
+        error = submits.pop(site).wait_for_exit().expect_error(EXIT_REFUSED)
+        assert error["error"] == "dropped_unreachable"
+        assert "nor any other aggregator" in error["message"]
     workload.check_commit(cluster, round_number, submits)

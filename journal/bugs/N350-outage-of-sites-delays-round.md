@@ -16,4 +16,4 @@ even if it would have returned before its turn.
 
 **Sites whose storage hangs** kept their heartbeats, and were still found one site range at a time. Their heartbeats now carry the age of a pending read, and the leader asks
 for test reads ([outages-of-sites.md](../outages-of-sites.md#hung-storage)). The same scenario and `report_a_hanging_read_before_and_during_the_upload` test that.
-[N440](N440-region-without-aggregators.md) remains.
+[N440](N440-region-without-aggregators.md) was found meanwhile.

@@ -74,6 +74,11 @@ pub enum Fault {
     StorageOutage {
         indexes: Vec<usize>,
     },
+    /// These sites reach the leader, but no aggregator.
+    SiteIsolation {
+        indexes: Vec<usize>,
+        duration: u64,
+    },
     /// Crashes both holders of the first slice of the live round's accepted sum, if it has one.
     HolderOutage {
         duration: u64,
@@ -168,7 +173,10 @@ impl Simulation {
             0 => {
                 let site_count = self.sites.len();
                 let indexes = (0..site_count).choose_multiple(&mut self.random, site_count * 45 / 100);
-                Fault::SiteOutage { indexes, duration: self.draw_duration() }
+                match self.draw_duration() {
+                    duration if duration % 2 == 0 => Fault::SiteOutage { indexes, duration },
+                    duration => Fault::SiteIsolation { indexes, duration },
+                }
             }
             1 => Fault::CoordinatorPowerLoss { duration: self.draw_duration() },
             _ => Fault::HolderOutage { duration: self.random.random_range(0..MAX_OUTAGE_DURATION - SECOND) },
@@ -293,6 +301,12 @@ impl Simulation {
                 for index in indexes {
                     self.permit_process_failure(Process::Site(index));
                     self.sites[index].is_storage_hung = true;
+                }
+            }
+            Fault::SiteIsolation { indexes, duration } => {
+                for process in indexes.into_iter().map(Process::Site) {
+                    let peers = (0..self.aggregators.len()).map(Process::Aggregator).collect();
+                    self.inject_fault(Fault::Partition { process, peers, is_one_way: false, duration });
                 }
             }
             Fault::HolderOutage { duration } => {

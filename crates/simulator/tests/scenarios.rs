@@ -181,13 +181,18 @@ fn give_slices_back_to_an_aggregator_that_returns_early_in_the_round() {
 }
 
 /// A round of about 40 s. An aggregator serves 160 sites at a time, so the lost ones span several site ranges.
+fn build_outage_config(site_count: usize) -> Config {
+    let mut config = Config { uplink_rates: vec![1000; site_count], slice_count: 2, ..Config::default() };
+    (config.ingress_rates, config.tensors) = (vec![site_count as u64 * 128 / 40; 2], vec![(LaneType::F32, 64)]);
+    (config.settings.site_timeout_ms, config.limits.upload_connection_limit) = (30_000, 160);
+    config
+}
+
 #[test]
 fn bound_the_cost_of_an_outage_of_many_sites_at_any_fleet_size() {
     let cases = [200, 1800].map(|site_count| [None, Some(25), Some(55)].map(|percent| (site_count, percent)));
     cases.as_flattened().par_iter().for_each(|&(site_count, first_lost_percent)| {
-        let mut config = Config { uplink_rates: vec![1000; site_count], slice_count: 2, ..Config::default() };
-        (config.ingress_rates, config.tensors) = (vec![site_count as u64 * 128 / 40; 2], vec![(LaneType::F32, 64)]);
-        (config.settings.site_timeout_ms, config.limits.upload_connection_limit) = (30_000, 160);
+        let config = build_outage_config(site_count);
         let fault_free = measure_round_seconds(&mut start_cluster(config.clone()));
         let is_lost = |index: &usize| match first_lost_percent {
             Some(percent) => (percent..percent + 45).contains(&(100 * index / site_count)),
@@ -195,7 +200,9 @@ fn bound_the_cost_of_an_outage_of_many_sites_at_any_fleet_size() {
         };
         let indexes: Vec<_> = (0..site_count).filter(is_lost).collect();
         let freeze = Fault::SiteOutage { indexes: indexes.clone(), duration: 3600 * SECOND };
-        for (name, fault) in [("freeze", freeze), ("hang", Fault::StorageOutage { indexes })] {
+        let isolation = Fault::SiteIsolation { indexes: indexes.clone(), duration: 200 * SECOND };
+        for (name, fault) in [("freeze", freeze), ("isolation", isolation), ("hang", Fault::StorageOutage { indexes })]
+        {
             let mut simulation = start_cluster(config.clone());
             simulation.schedule_fault(8 * SECOND, fault);
             let id = simulation.run_round(1200 * SECOND);
@@ -208,6 +215,32 @@ fn bound_the_cost_of_an_outage_of_many_sites_at_any_fleet_size() {
             assert!(seconds <= fault_free + 60.0, "{seconds} s for a {name} with site_count={site_count}");
         }
     });
+}
+
+/// The aggregators' side is at fault, or cannot be ruled out. Accepted sites are the majority in the later cases.
+#[test]
+fn drop_no_site_before_the_deadline_while_most_reach_no_aggregator() {
+    [(8, 0..400), (8, 100..400), (32, 0..400)].par_iter().for_each(|(start_seconds, indexes)| {
+        let mut simulation = start_cluster(build_outage_config(400));
+        let isolation = Fault::SiteIsolation { indexes: indexes.clone().collect(), duration: 200 * SECOND };
+        simulation.schedule_fault(start_seconds * SECOND, isolation);
+        assert!(measure_round_seconds(&mut simulation) > 200.0);
+    });
+}
+
+/// Only accepted sites are left to show that the aggregators are reachable.
+#[test]
+fn drop_the_last_sites_that_reach_no_aggregator_within_two_timeouts() {
+    for isolated_count in [2, 20, 180] {
+        let mut simulation = start_cluster(build_outage_config(400));
+        let indexes = (400 - isolated_count..400).collect();
+        simulation.schedule_fault(0, Fault::SiteIsolation { indexes, duration: 200 * SECOND });
+        let id = simulation.run_round(100 * SECOND);
+        let round = simulation.get_state().get_round(id).unwrap();
+        assert!(round.get_manifest().is_some());
+        assert_eq!(round.accepted_count as usize, 400 - isolated_count);
+        assert!(round.refusals.values().all(|error| error.message.ends_with("nor any other aggregator")));
+    }
 }
 
 #[test]

@@ -449,7 +449,11 @@ impl Leader {
                 offered_at_ms: round.get_offer_time(site),
             });
         }
-        if let Some(live) = self.live.as_mut().filter(|_| round.get_site_outcome(site) == SiteOutcome::Uploading) {
+        let outcome = round.get_site_outcome(site);
+        if let Some(live) = self.live.as_mut().filter(|_| outcome == SiteOutcome::Accepted) {
+            live.sites.record_probe_result(site, report, self.clock.get_now());
+        }
+        if let Some(live) = self.live.as_mut().filter(|_| outcome == SiteOutcome::Uploading) {
             if !may_wait {
                 self.download_order.record_upload(site, id, report.bytes_sent, self.clock.get_now());
             }

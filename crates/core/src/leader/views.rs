@@ -7,6 +7,7 @@ use super::Leader;
 use super::aggregators::{Aggregator, AggregatorIndex, compute_hash};
 use super::copies::iterate_digests;
 use super::outliers::find_outliers;
+use super::site_monitor::Probe;
 use crate::cluster::{Acceptance, ClusterState, Round};
 use crate::download::object::{ResultSecrets, Secret};
 use crate::error::{Error, ErrorCode, Result};
@@ -137,10 +138,19 @@ impl Leader {
     }
 
     fn iterate_targets(&self, round: &Round, site: SiteId) -> impl Iterator<Item = &Aggregator> {
-        let is_uploading = round.get_site_outcome(site) == SiteOutcome::Uploading;
-        let needs_probe = self.live.as_ref().is_some_and(|live| live.sites.needs_probe(site, &self.aggregators));
-        let aggregators = self.aggregators.iterate_entries().map(|(_, aggregator)| aggregator);
-        aggregators.filter(move |entry| is_uploading && (entry.is_target_of(site) || needs_probe && entry.is_up()))
+        let outcome = round.get_site_outcome(site);
+        let live = self.live.as_ref().filter(|_| matches!(outcome, SiteOutcome::Uploading | SiteOutcome::Accepted));
+        let probe = live.map_or(Probe::None, |live| live.sites.select_probe(site, &self.aggregators));
+        let is_uploading = outcome == SiteOutcome::Uploading;
+        let is_target = move |entry: &Aggregator| {
+            is_uploading && entry.is_target_of(site) || probe == Probe::AllAggregators && entry.is_up()
+        };
+        let aggregators = || self.aggregators.iterate_entries().map(|(_, aggregator)| aggregator);
+        let probed = (probe == Probe::OneOwner && !aggregators().any(is_target)).then(|| {
+            let owners = || aggregators().filter(|entry| entry.can_own() && !entry.slices.is_empty());
+            owners().nth(compute_hash(site).checked_rem(owners().count() as u64)? as usize)
+        });
+        aggregators().filter(move |entry| is_target(entry)).chain(probed.flatten())
     }
 
     fn is_test_read_requested(&self, outcome: &SiteOutcome) -> bool {

@@ -30,10 +30,12 @@ pub(super) struct DelayFactors {
 impl DelayFactors {
     pub fn new(review: &Review, records: &BTreeMap<SiteId, SiteRecord>) -> Self {
         let now = review.clock.get_now();
-        let missing =
-            records.iter().filter(|(_, record)| record.is_blocked() || !record.is_present(review.limits, now));
-        let missing_count = missing.clone().count();
-        let lost_sites: Vec<_> = missing.filter(|(_, record)| !record.is_responsive).map(|(&site, _)| site).collect();
+        let is_missing = |record: &SiteRecord| record.is_blocked() || !record.is_present(review.limits, now);
+        let is_lost = |record: &SiteRecord| is_missing(record) && !record.is_responsive;
+        let missing_count = records.values().filter(|record| is_missing(record)).count();
+        let lost_count = records.values().filter(|record| is_lost(record)).count();
+        let lost = records.iter().filter(|(_, record)| is_lost(record) || review.is_site_partitioned(record));
+        let lost_sites: Vec<_> = lost.map(|(&site, _)| site).collect();
         let overloaded =
             review.aggregators.iterate_entries().filter(|(_, owner)| misses_live_sites(owner, &lost_sites));
         let overloaded_aggregators: Vec<_> = overloaded.map(|(index, _)| index).collect();
@@ -43,7 +45,7 @@ impl DelayFactors {
         // Sites that have been accepted have left, and are not missing.
         let (present_count, member_count) = (records.len() - missing_count, review.round.members.len());
         let are_most_missing = !are_others_responsive(member_count.saturating_sub(missing_count), member_count);
-        let is_leader_overloaded = !are_others_responsive(present_count, records.len() - lost_sites.len());
+        let is_leader_overloaded = !are_others_responsive(present_count, records.len() - lost_count);
         let is_cluster_suspect = are_most_missing || is_leader_overloaded || are_most_overloaded;
         let lacks_witnesses =
             present_count < MIN_GROUP_SITE_COUNT && !are_others_responsive(present_count, records.len());
@@ -64,7 +66,7 @@ impl DelayFactors {
     }
 }
 
-/// Returns whether `aggregator` misses most of its sites, leaving out `lost_sites`, from which no node receives. Those are
+/// Returns whether `aggregator` misses most of its sites, leaving out `lost_sites`, from which no aggregator receives. Those are
 /// in ID order, and an outage of consecutive IDs can fill its whole site range.
 fn misses_live_sites(aggregator: &Aggregator, lost_sites: &[SiteId]) -> bool {
     let Some(RoundProgress { wait_report: report, .. }) = aggregator.get_active_progress() else { return false };

@@ -3,14 +3,18 @@
 
 mod common_cause;
 mod deadline;
+mod probes;
 mod reachability;
 mod silence;
 mod stragglers;
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::common_cause::RecentReturns;
 use self::deadline::LaggingSites;
+pub(super) use self::probes::Probe;
+use self::probes::ProbeResults;
 use self::stragglers::Delays;
 use super::aggregators::{AggregatorIndex, Aggregators};
 use super::clock::Clock;
@@ -88,9 +92,15 @@ struct SiteRecord {
     pending_read_ms: u64,
     /// The part of that time that counts toward the timeout.
     blocked_ms: u64,
+    /// The time for which it has reached no aggregator while other sites did.
+    isolated_ms: u64,
 }
 
 impl SiteRecord {
+    fn reset_timeouts(&mut self) {
+        (self.absent_ms, self.silent_ms, self.blocked_ms, self.isolated_ms) = (0, 0, 0, 0);
+    }
+
     fn is_present(&self, limits: &Limits, now: u64) -> bool {
         self.heartbeat_at.is_some_and(|at| now - at < limits.poll_ms + LONG_POLL_MS)
     }
@@ -113,11 +123,20 @@ struct Review<'a> {
     observations: BTreeMap<SiteId, Vec<Observation<'a>>>,
     /// The aggregators that will be excluded if they stay unreachable.
     suspected_aggregators: BTreeSet<AggregatorIndex>,
+    /// The result of `SiteMonitor::review_probes`.
+    is_cluster_reachable: bool,
+    /// The union of the reports' `responsive_ranges`, in ID order.
+    responsive_ranges: OnceCell<Vec<(SiteId, SiteId)>>,
 }
 
 impl<'a> Review<'a> {
     fn has_deadline_passed(&self) -> bool {
         self.clock.get_wall_time() >= self.limits.deadline_at_ms
+    }
+
+    /// Returns whether the site reaches no aggregator, although the others do.
+    fn is_site_partitioned(&self, record: &SiteRecord) -> bool {
+        self.is_cluster_reachable && record.is_isolated()
     }
 
     fn get_observations(&self, site: SiteId) -> &[Observation<'a>] {
@@ -150,6 +169,7 @@ pub(super) struct SiteMonitor {
     /// When an aggregator that many sites or peers could not reach was last receiving at a normal rate.
     congested_at: u64,
     records: BTreeMap<SiteId, SiteRecord>,
+    probe_results: Option<ProbeResults>,
     recent_returns: RecentReturns,
     /// The site timeout that `recent_returns` justify.
     min_timeout_ms: u64,
@@ -175,7 +195,8 @@ impl SiteMonitor {
     pub fn restart_timeouts(&mut self, now: u64) {
         self.reviewed_at = now;
         for record in self.records.values_mut() {
-            (record.heartbeat_at, record.absent_ms, record.silent_ms, record.blocked_ms) = (None, 0, 0, 0);
+            record.heartbeat_at = None;
+            record.reset_timeouts();
         }
     }
 
@@ -194,6 +215,7 @@ impl SiteMonitor {
         record.min_upload_ms = Some(record.min_upload_ms.unwrap_or(u64::MAX).min(report.min_upload_ms));
         record.record_paths(report, aggregators, now);
         (record.heartbeat_at, record.absent_ms, record.is_responsive) = (Some(now), 0, false);
+        self.record_probe_result(site, report, now);
     }
 
     /// Advances the timeouts, excludes the unreachable aggregators and selects the sites to drop.
@@ -215,7 +237,17 @@ impl SiteMonitor {
             clock.get_now(),
         );
         let observations = collect_observations(aggregators, clock.get_now());
-        let review = Review { round, aggregators, limits, clock, observations, suspected_aggregators };
+        let mut review = Review {
+            round,
+            aggregators,
+            limits,
+            clock,
+            observations,
+            suspected_aggregators,
+            is_cluster_reachable: false,
+            responsive_ranges: OnceCell::new(),
+        };
+        review.is_cluster_reachable = self.review_probes(&review);
         self.advance_timeouts(&review);
         self.record_stragglers(&review);
         self.record_lagging_sites(&review);

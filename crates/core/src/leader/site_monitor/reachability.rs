@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{FEW_SITES_DIVISOR, Limits, SiteMonitor, SiteRecord};
+use super::{FEW_SITES_DIVISOR, Limits, SiteRecord};
 use crate::ids::{NodeName, SiteId};
 use crate::leader::aggregators::{Aggregator, AggregatorIndex, Aggregators, PARTITION_TIMEOUT_MS};
 use crate::protocol::control::LONG_POLL_MS;
@@ -26,17 +26,6 @@ impl SiteRecord {
             report.reachable_count as usize > stalled.len() || self.has_reached_other && !has_new_failure;
         self.unreachable_since =
             failed.into_iter().map(|index| (index, *self.unreachable_since.get(&index).unwrap_or(&now))).collect();
-    }
-}
-
-impl SiteMonitor {
-    /// Returns whether `site` reaches none of its targets. It must then dial the other aggregators, whose answer shows
-    /// that its own network works.
-    pub fn needs_probe(&self, site: SiteId, aggregators: &Aggregators) -> bool {
-        self.records.get(&site).is_some_and(|record| {
-            !record.has_reached_other
-                && record.unreachable_since.keys().any(|&index| aggregators[index].is_target_of(site))
-        })
     }
 }
 

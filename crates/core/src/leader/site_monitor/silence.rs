@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::common_cause::{COMMON_DELAY_FACTOR, DelayFactors, MIN_GROUP_SITE_COUNT};
+use super::probes::are_most_sites_missing;
 use super::{DropCause, Limits, Observation, Review, SiteMonitor, SiteRecord, iterate_current_reports};
 use crate::error::ErrorCode;
 use crate::ids::SiteId;
@@ -54,7 +55,7 @@ impl SiteMonitor {
             if can_accept {
                 review.advance_site_timeouts(site, record, elapsed_ms, factor, &factors, are_calls_delayed);
             } else {
-                (record.absent_ms, record.silent_ms, record.blocked_ms) = (0, 0, 0);
+                record.reset_timeouts();
             }
         }
         let held_timeout_ms = self.recent_returns.hold_min_timeout_ms(review, &factors);
@@ -67,10 +68,9 @@ impl SiteMonitor {
         let absent_timeout_ms = review.limits.site_timeout_ms.max(MIN_ABSENT_TIMEOUT_MS).max(self.min_timeout_ms);
         let silent_timeout_ms = review.limits.get_timeout_ms().max(self.min_timeout_ms);
         // The timeout of a site that failed before its turn has run since its last heartbeat.
-        let absent = self
-            .records
-            .iter()
-            .filter(|(_, record)| record.absent_ms >= absent_timeout_ms || record.blocked_ms >= silent_timeout_ms);
+        let absent = self.records.iter().filter(|(_, record)| {
+            record.absent_ms >= absent_timeout_ms || record.blocked_ms.max(record.isolated_ms) >= silent_timeout_ms
+        });
         // Aggregators wait for only one site range at a time, so an outage must not cost a wait for each range.
         let is_outage = absent.clone().count() >= MIN_GROUP_SITE_COUNT;
         let needed = absent.skip_while(|(_, record)| !record.is_suspect());
@@ -95,7 +95,7 @@ impl Review<'_> {
     /// broken network would abort a round that can still meet its deadline.
     pub(super) fn is_aggregator_partitioned(&self, record: &SiteRecord, observation: &Observation) -> bool {
         let Observation { aggregator, report, .. } = observation;
-        let are_most_missing = report.expected_count > (2 * report.responsive_count).max(1);
+        let are_most_missing = are_most_sites_missing(report) && !self.is_site_partitioned(record);
         record.unreachable_since.contains_key(aggregator)
             && (self.suspected_aggregators.contains(aggregator) || (are_most_missing && !self.has_deadline_passed()))
     }
@@ -120,11 +120,26 @@ impl Review<'_> {
         wait.is_connected && !report.is_congested && silent_ms >= self.limits.get_stall_timeout_ms()
     }
 
+    /// The reports name nearly the same sites, so the union stays as short as one of them, and each merge is linear.
+    fn merge_responsive_ranges(&self) -> Vec<(SiteId, SiteId)> {
+        let mut ranges = Vec::new();
+        for (_, progress) in iterate_current_reports(self.aggregators, self.clock.get_now()) {
+            ranges.extend(&progress.wait_report.responsive_ranges);
+            ranges.sort();
+            ranges.dedup_by(|(first, last), (_, previous_last)| {
+                let is_overlapping = first <= previous_last;
+                if is_overlapping {
+                    *previous_last = SiteId::max(*previous_last, *last);
+                }
+                is_overlapping
+            });
+        }
+        ranges
+    }
+
     fn is_site_responsive(&self, site: SiteId) -> bool {
-        iterate_current_reports(self.aggregators, self.clock.get_now()).any(|(_, progress)| {
-            let ranges = &progress.wait_report.responsive_ranges;
-            ranges.get(ranges.partition_point(|&(_, last)| last < site)).is_some_and(|&(first, _)| first <= site)
-        })
+        let ranges = self.responsive_ranges.get_or_init(|| self.merge_responsive_ranges());
+        ranges.get(ranges.partition_point(|&(_, last)| last < site)).is_some_and(|&(first, _)| first <= site)
     }
 
     fn advance_site_timeouts(
@@ -156,6 +171,11 @@ impl Review<'_> {
             }
         }
         record.blocked_ms = if record.is_blocked() { record.blocked_ms + elapsed_ms / factor } else { 0 };
+        if !record.is_isolated() {
+            record.isolated_ms = 0;
+        } else if self.is_cluster_reachable {
+            record.isolated_ms += elapsed_ms / factor;
+        }
         let compute_silence_ms = |observation: &Observation| {
             let factor = factor.max(factors.get_aggregator_factor(observation.aggregator));
             let counted_ms = (record.silent_ms + elapsed_ms / factor).max(MIN_REPORTED_WAIT_MS);
@@ -169,10 +189,14 @@ impl Review<'_> {
     fn describe_timeout(&self, site: SiteId, record: &SiteRecord, is_absent: bool) -> DropCause {
         let timeout_ms = self.limits.site_timeout_ms;
         let mut indexes = self.get_observations(site).iter().map(|observation| observation.aggregator);
-        match indexes.find(|index| !is_absent && record.unreachable_since.contains_key(index)) {
+        let failed_index = indexes.find(|index| !is_absent && record.unreachable_since.contains_key(index));
+        let is_isolated = record.is_isolated() && record.is_present(self.limits, self.clock.get_now());
+        match failed_index.or(record.unreachable_since.keys().next().copied().filter(|_| is_isolated)) {
             Some(index) => {
                 let spec = &self.aggregators[index].spec;
-                (ErrorCode::DroppedUnreachable, format!("it cannot reach {} at {}", spec.name, spec.public_address))
+                let others = if is_isolated { ", nor any other aggregator" } else { "" };
+                let cause = format!("it cannot reach {} at {}{others}", spec.name, spec.public_address);
+                (ErrorCode::DroppedUnreachable, cause)
             }
             None if record.is_blocked() => {
                 let cause = format!("a read of its update has not returned for {} ms", record.pending_read_ms);
