@@ -12,9 +12,10 @@ from tests.support.workload import Workload
 from tests.test_firewalls import start_gateway, start_server  # noqa: F401
 
 
-def find_active_stripe_port(cluster, node, old_ports):
+def find_active_stripe_port(cluster, old_ports):
     """Returns the site's port of a new stripe with data, and adds its upload's ports to `old_ports`."""
-    selection = " or ".join(f"sport = :{port}" for port in cluster.get_listen_ports(node))
+    ports = [port for node in ("aggregator-0", "aggregator-1") for port in cluster.get_listen_ports(node)]
+    selection = " or ".join(f"sport = :{port}" for port in ports)
     text = run_in_network(cluster, "ss", "-HOtni", "state", "connected", f"( {selection} ) and dst 10/8")
     pattern = r":\d+ +\S+:(\d+) .*bytes_sent:(\d+).* bytes_received:(\d+)"
     flows = sorted((int(sent), int(received), port) for port, sent, received in re.findall(pattern, text))
@@ -40,8 +41,10 @@ def count_received_bytes(cluster):
 
 @pytest.mark.parametrize("loss_count", [1, 4])
 def test_upload_continues_after_one_stripe_is_lost_without_a_reset(start_cluster, tmp_path, loss_count):
+    """With a second owner, the leader could move the slices away from the losses before the last one."""
     workload = Workload(tmp_path / "updates", [1, 2], element_count=16_000_000)
-    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, aggregators=2, coordinators=1)
+    options = {"aggregators": 2, "coordinators": 1, "slices": 1}
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, **options)
     round_number = cluster.open_round()
     submits = workload.start_submits(cluster, round_number, [1], max_rate="8MB/s")
     submits[2] = start_distant_submit(cluster, workload, 2, round_number, max_rate="8MB/s")
@@ -49,13 +52,14 @@ def test_upload_continues_after_one_stripe_is_lost_without_a_reset(start_cluster
 
     def find_port():
         assert submits[2].is_running(), f"the submit ended before loss_count={loss_count} losses"
-        return find_active_stripe_port(cluster, "aggregator-0", old_ports)
+        return find_active_stripe_port(cluster, old_ports)
 
     for _ in range(loss_count):
         port = wait_until(find_port, "active stripe")
         rules = (f"add rule inet faults input tcp {end} {port} drop" for end in ("sport", "dport"))
         run_in_network(cluster, "nft", "; ".join(rules))
     workload.check_commit(cluster, round_number, submits)
+    assert not any("moving slices" in line for line in read_coordinator_logs(cluster))
 
 
 def test_slices_leave_an_aggregator_that_receives_only_small_packets(start_cluster, tmp_path):

@@ -18,4 +18,7 @@ resets it.
 
 **Test.** tests/test_lost_packets.py, `test_upload_continues_after_one_stripe_is_lost_without_a_reset`.
 
+That test failed now and then with four losses, which was first put down to a slow host. In at least 3 of 12 runs the leader had moved the slices away from the lossy path, as it should, and in
+one the upload then ended before the fourth loss. The test now has one slice, which no move can speed up.
+
 **Cost.** A striped site that pauses for over 5 s makes new connections.
