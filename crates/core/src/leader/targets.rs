@@ -14,6 +14,9 @@ use crate::protocol::view::Endpoint;
 /// A burst of offers admits this many sites beyond those that the median owner has connected. It is above the least
 /// connection limit, so the fold can always proceed.
 const MAX_CONNECTING_SITE_COUNT: usize = 256;
+/// While the owners lack CPU time, further connections would only delay the acceptances that close the earlier ones. This
+/// many unaccepted sites fill two checkpoints.
+const MAX_STARVED_SITE_COUNT: usize = 384;
 /// All sites are admitted once no further one has been for this long, because those ahead of them may be gone.
 const ADMISSION_TIMEOUT_MS: u64 = 5000;
 
@@ -38,7 +41,11 @@ impl Admission {
         let previous = self.last_site.filter(|_| now - self.advanced_at < ADMISSION_TIMEOUT_MS);
         self.last_site = previous.and_then(|previous| {
             let median = aggregators.compute_median(|_, progress| Some(progress.wait_report.responsive_count.into()));
-            Some(previous.max(*sites.get(MAX_CONNECTING_SITE_COUNT + median.unwrap_or(0.0) as usize)?))
+            let mut count = MAX_CONNECTING_SITE_COUNT + median.unwrap_or(0.0) as usize;
+            if aggregators.are_most_starved_now() {
+                count = count.min(MAX_STARVED_SITE_COUNT);
+            }
+            Some(previous.max(*sites.get(count)?))
         });
         if self.last_site != previous {
             self.advanced_at = now;

@@ -77,6 +77,10 @@ impl Aggregators {
         self.holds_for_most(|entry| entry.starved_at.is_some_and(|at| now <= at + OVERLOAD_TIMEOUT_MS))
     }
 
+    pub fn are_most_starved_now(&self) -> bool {
+        self.holds_for_most(|entry| entry.starved_at == Some(entry.reported_at))
+    }
+
     pub fn update_liveness(&mut self, now: u64) {
         for index in (0..self.entries.len()).map(AggregatorIndex) {
             let (entry, silent_ms) = (&self[index], now - self[index].reported_at);

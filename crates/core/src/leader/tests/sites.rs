@@ -645,3 +645,24 @@ fn admit_a_burst_of_sites_as_the_earlier_ones_connect_or_after_a_timeout() {
         assert_eq!(admitted.collect::<Vec<_>>(), Vec::from_iter(1..=expected_count));
     }
 }
+
+#[test]
+fn admit_only_the_next_unaccepted_sites_while_most_aggregators_lack_cpu_time() {
+    let mut harness = Harness::new(1000, 2, 2);
+    for script in &mut harness.scripts {
+        (script.resources.upload_connection_limit, script.is_starved) = (2000, true);
+    }
+    harness.start_round(None);
+    harness.scripts.iter_mut().for_each(|script| script.progress.wait_report.responsive_count = 300);
+    let find_last_admitted = |harness: &mut Harness| {
+        harness.run_for(1000);
+        (1..=1000).rfind(|&site| !harness.poll_site(site, SiteReport::default()).targets.is_empty()).unwrap()
+    };
+    assert_eq!(find_last_admitted(&mut harness), 385);
+    harness.finish_pass(3);
+    let accepted_count = u64::from(harness.fixture.get_round().accepted_count);
+    assert!(accepted_count > 0);
+    assert_eq!(find_last_admitted(&mut harness), accepted_count + 385);
+    harness.scripts[0].is_starved = false;
+    assert_eq!(find_last_admitted(&mut harness), accepted_count + 557);
+}
