@@ -1,8 +1,10 @@
 //! Digests: the fast checksum of a slice, the hash that identifies an update, and the tree that ties both to an offer.
 
+use std::convert::Infallible;
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_bytes::ByteArray;
 
 use crate::ids::SliceIndex;
 
@@ -132,10 +134,20 @@ pub struct DigestTree {
     slice_content_hashes: Vec<Digest>,
 }
 
+// A byte string costs far less to encode and decode than the 32 integers of a `Digest`. Each form decodes as the other.
+serde_with::serde_conv!(
+    DigestBytes,
+    Digest,
+    |digest: &Digest| ByteArray::new(digest.0),
+    |bytes: ByteArray<32>| Ok::<_, Infallible>(Digest(bytes.into_array()))
+);
+
 /// A slice's checksum with the sibling digests that lead to the root.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SliceProof {
+    #[serde(with = "serde_with::As::<DigestBytes>")]
     pub digest: Digest,
+    #[serde(with = "serde_with::As::<Vec<DigestBytes>>")]
     pub siblings: Vec<Digest>,
 }
 
@@ -254,6 +266,21 @@ mod tests {
                 assert_eq!(tree.build_proof(index).is_valid(claimed, slice_count, tree.get_root()), index == claimed);
             }
         }
+    }
+
+    #[test]
+    fn exchange_proofs_with_releases_that_encode_digests_as_integers() {
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        struct EarlierProof {
+            digest: Digest,
+            siblings: Vec<Digest>,
+        }
+        let (digest, siblings) = (Digest::hash_parts(&[b"leaf"]), vec![Digest::hash_parts(&[b"sibling"]); 2]);
+        let (earlier, proof) = (EarlierProof { digest, siblings: siblings.clone() }, SliceProof { digest, siblings });
+        let (earlier_bytes, bytes) = (rmp_serde::to_vec_named(&earlier).unwrap(), rmp_serde::to_vec_named(&proof).unwrap());
+        assert!(bytes.len() < earlier_bytes.len());
+        assert_eq!(EarlierProof::deserialize(&mut rmp_serde::Deserializer::new(&bytes[..])).unwrap(), earlier);
+        assert_eq!(SliceProof::deserialize(&mut rmp_serde::Deserializer::new(&earlier_bytes[..])).unwrap(), proof);
     }
 
     #[test]
