@@ -33,7 +33,7 @@ use crate::output::{CommandResult, print_json};
 
 /// The resolution of `UploadResult::last_byte_at`, for each `SITES_PER_POLL_INTERVAL`. A poll reads the counters of all sites.
 const LAST_BYTE_POLL_INTERVAL: Duration = Duration::from_millis(5);
-const SITES_PER_POLL_INTERVAL: usize = 200;
+const SITES_PER_POLL_INTERVAL: usize = 25;
 /// How many sites connect to the coordinators at once.
 const PREPARATION_CONCURRENCY: usize = 64;
 
