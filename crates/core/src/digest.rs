@@ -135,12 +135,12 @@ pub struct DigestTree {
 }
 
 // A byte string costs far less to encode and decode than the 32 integers of a `Digest`. Each form decodes as the other.
-serde_with::serde_conv!(
-    DigestBytes,
-    Digest,
-    |digest: &Digest| ByteArray::new(digest.0),
-    |bytes: ByteArray<32>| Ok::<_, Infallible>(Digest(bytes.into_array()))
-);
+serde_with::serde_conv!(DigestBytes, Digest, |digest: &Digest| ByteArray::new(digest.0), |bytes: ByteArray<32>| Ok::<
+    _,
+    Infallible,
+>(
+    Digest(bytes.into_array())
+));
 
 /// A slice's checksum with the sibling digests that lead to the root.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -277,7 +277,8 @@ mod tests {
         }
         let (digest, siblings) = (Digest::hash_parts(&[b"leaf"]), vec![Digest::hash_parts(&[b"sibling"]); 2]);
         let (earlier, proof) = (EarlierProof { digest, siblings: siblings.clone() }, SliceProof { digest, siblings });
-        let (earlier_bytes, bytes) = (rmp_serde::to_vec_named(&earlier).unwrap(), rmp_serde::to_vec_named(&proof).unwrap());
+        let (earlier_bytes, bytes) =
+            (rmp_serde::to_vec_named(&earlier).unwrap(), rmp_serde::to_vec_named(&proof).unwrap());
         assert!(bytes.len() < earlier_bytes.len());
         assert_eq!(EarlierProof::deserialize(&mut rmp_serde::Deserializer::new(&bytes[..])).unwrap(), earlier);
         assert_eq!(SliceProof::deserialize(&mut rmp_serde::Deserializer::new(&earlier_bytes[..])).unwrap(), proof);

@@ -2,13 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use shardfold_core::digest::Digest;
 use shardfold_core::ids::RoundSet;
-use shardfold_core::protocol::metadata::{MetadataHead, MetadataPart};
+use shardfold_core::protocol::metadata::{DeltaPiece, MetadataChunk, MetadataHead, MetadataPart};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::buffer::PAGE_BYTES;
@@ -20,6 +21,8 @@ const ACTIONS_PREFIX: &str = "actions-";
 /// A file with a corrupt inode can be neither replaced nor deleted, so its successor has this prefix.
 const SPARE_PREFIX: &str = "spare-";
 const TEMPORARY_PREFIX: &str = ".tmp";
+/// A stored part is copied to its successor, and synced, in steps of about this size.
+const COPY_BYTES: u64 = 256 << 10;
 
 #[derive(Clone)]
 pub struct MetadataFiles {
@@ -71,15 +74,14 @@ impl MetadataFiles {
 
     /// Checks the CRC-64/NVME with which a coordinator ends each part, and returns it.
     pub fn verify_part(&self, part: MetadataPart) -> io::Result<u64> {
-        let (mut file, mut checksum) = (open_uncached(&self.get_path(part))?, [0; size_of::<u64>()]);
-        let content_bytes = file.metadata()?.len().saturating_sub(checksum.len() as u64);
-        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
-        io::copy(&mut (&file).take(content_bytes), &mut digest)?;
-        file.read_exact(&mut checksum)?;
-        match digest.finalize() == u64::from_le_bytes(checksum) {
-            true => Ok(u64::from_le_bytes(checksum)),
-            false => Err(io::Error::new(io::ErrorKind::InvalidData, "the content does not match its checksum")),
-        }
+        verify_checksum(open_uncached(&self.get_path(part))?)
+    }
+
+    /// Returns the synced and verified successor of the stored `part`.
+    pub fn apply_delta(&self, part: MetadataPart, delta: &MetadataChunk) -> io::Result<TempPath> {
+        let mut file = self.create_file()?;
+        write_delta(&File::open(self.get_path(part))?, delta, &mut file)?;
+        Ok(file.into_temp_path())
     }
 
     /// Writes `head` again unless its file is intact.
@@ -131,6 +133,44 @@ impl MetadataFiles {
     }
 }
 
+fn verify_checksum(mut file: File) -> io::Result<u64> {
+    let mut checksum = [0; size_of::<u64>()];
+    let content_bytes = file.metadata()?.len().saturating_sub(checksum.len() as u64);
+    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
+    io::copy(&mut (&file).take(content_bytes), &mut digest)?;
+    file.read_exact(&mut checksum)?;
+    match digest.finalize() == u64::from_le_bytes(checksum) {
+        true => Ok(u64::from_le_bytes(checksum)),
+        false => Err(io::Error::new(io::ErrorKind::InvalidData, "the content does not match its checksum")),
+    }
+}
+
+/// Fails unless `output` then has the part that `delta` names, so a damaged or different `base` is harmless.
+fn write_delta(base: &File, delta: &MetadataChunk, output: &mut NamedTempFile) -> io::Result<()> {
+    let build_error = |message| io::Error::new(io::ErrorKind::InvalidData, message);
+    let mut buffer = Vec::new();
+    for piece in delta.list_pieces().ok_or_else(|| build_error("the delta's base_copies have an invalid position"))? {
+        match piece {
+            DeltaPiece::Bytes(bytes) => buffer.extend_from_slice(bytes),
+            DeltaPiece::Base { offset, length } => {
+                for copied_bytes in (0..length).step_by(COPY_BYTES as usize) {
+                    let start = buffer.len();
+                    buffer.resize(start + COPY_BYTES.min(length - copied_bytes) as usize, 0);
+                    base.read_exact_at(&mut buffer[start..], offset + copied_bytes)?;
+                    if buffer.len() as u64 >= COPY_BYTES {
+                        append_and_sync(output, &std::mem::take(&mut buffer))?;
+                    }
+                }
+            }
+        }
+    }
+    append_and_sync(output, &buffer)?;
+    match verify_checksum(output.reopen()?)? == delta.checksum {
+        true => Ok(()),
+        false => Err(build_error("the delta's result has another checksum than the leader's part")),
+    }
+}
+
 /// Returns 0 without a readable head.
 pub fn read_retired_ca_count(directory: &DataDirectory) -> u32 {
     let bytes = fs::read(resolve_path(&directory.metadata_path, HEAD_FILE)).unwrap_or_default();
@@ -165,4 +205,39 @@ pub fn append_and_sync(file: &mut NamedTempFile, bytes: &[u8]) -> io::Result<()>
 fn decode_head(bytes: &[u8]) -> Option<MetadataHead> {
     let (_, body) = bytes.split_first_chunk().filter(|(digest, body)| Digest::hash_parts(&[body]).0 == **digest)?;
     rmp_serde::from_slice(body).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use shardfold_core::protocol::metadata::BaseCopy;
+
+    use super::*;
+
+    #[test]
+    fn apply_a_delta_only_to_its_intact_base() {
+        let mut base_bytes: Vec<u8> = (0..3 * COPY_BYTES).map(|index| (index % 251) as u8).collect();
+        let content = [b"new", &base_bytes[5..]].concat();
+        let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &content);
+        let copy = BaseCopy { position: 3, offset: 5, length: base_bytes.len() as u64 - 5 };
+        let apply_copy = |base_bytes: &[u8], copy| {
+            let (mut base, mut output) = (tempfile::tempfile()?, NamedTempFile::new()?);
+            base.write_all(base_bytes)?;
+            let bytes = [&b"new"[..], &checksum.to_le_bytes()].concat().into();
+            write_delta(
+                &base,
+                &MetadataChunk { bytes, is_last: true, checksum, base_copies: vec![copy] },
+                &mut output,
+            )?;
+            fs::read(output.path())
+        };
+        assert!(apply_copy(&base_bytes, copy).unwrap() == [&content[..], &checksum.to_le_bytes()].concat());
+        let invalid_copies = [
+            BaseCopy { position: 12, ..copy },
+            BaseCopy { offset: u64::MAX, ..copy },
+            BaseCopy { length: u64::MAX, ..copy },
+        ];
+        invalid_copies.into_iter().for_each(|copy| assert!(apply_copy(&base_bytes, copy).is_err(), "{copy:?}"));
+        base_bytes[100_000] ^= 1;
+        assert!(apply_copy(&base_bytes, copy).is_err());
+    }
 }

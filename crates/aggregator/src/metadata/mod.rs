@@ -55,6 +55,8 @@ struct Mirror {
     records: [RoundSet; 2],
     /// `None` at the start, so that a damaged file is replaced.
     configuration: Option<Position>,
+    /// Of the stored configuration. The leader sends the next one as a delta from it.
+    configuration_checksum: Option<u64>,
     /// The disk refused a part of the latest head, so `head` is outdated.
     has_store_failed: bool,
     /// The last result of `MetadataFiles::has_spare_budget`.
@@ -72,6 +74,7 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
         head: None,
         records: Default::default(),
         configuration: None,
+        configuration_checksum: None,
         has_store_failed: false,
         has_spare_budget: true,
         scrubber,
@@ -211,16 +214,19 @@ impl Mirror {
             }
         }
         // The stored head stays valid if a read fails, because these parts are renamed only after the last one.
-        let mut fetched = Vec::new();
+        let (mut fetched, mut configuration_checksum) = (Vec::new(), self.configuration_checksum);
         // Each read gets the leader's current state. In this order the pages have the actions behind the configuration.
         if self.configuration != Some(head.configuration) {
             let part = MetadataPart::Configuration;
-            fetched.push((part, self.fetch_part(part, head.position).await?));
+            let base_checksum = self.configuration_checksum.filter(|_| self.configuration.is_some());
+            let (file, checksum) = self.fetch_part(part, head.position, base_checksum).await?;
+            fetched.push((part, file));
+            configuration_checksum = Some(checksum);
         }
         for index in &pages {
             if !(is_merged && self.is_record_current(PAGE_KIND, index, head.position).await?) {
                 let part = MetadataPart::Actions(index);
-                fetched.push((part, self.fetch_part(part, head.position).await?));
+                fetched.push((part, self.fetch_part(part, head.position, None).await?.0));
             }
         }
         if is_merged {
@@ -230,7 +236,7 @@ impl Mirror {
             self.persist_part(part, file).await?;
         }
         self.records[PAGE_KIND] |= pages;
-        self.configuration = Some(head.configuration);
+        (self.configuration, self.configuration_checksum) = (Some(head.configuration), configuration_checksum);
         if self.head.as_ref() != Some(&head) {
             self.head = Some(self.run_blocking(|files| files.write_head(&head).map(|()| head)).await?);
         }
@@ -286,7 +292,7 @@ impl Mirror {
 
     async fn fetch_record(&mut self, kind: usize, number: u64, position: Position) -> anyhow::Result<()> {
         let part = RECORD_KINDS[kind](number);
-        self.persist_part(part, self.fetch_part(part, position).await?).await?;
+        self.persist_part(part, self.fetch_part(part, position, None).await?.0).await?;
         self.records[kind].insert(number);
         Ok(())
     }
@@ -299,26 +305,47 @@ impl Mirror {
         }
         let Ok(checksum) = self.run_blocking(move |files| files.verify_part(part)).await else { return Ok(false) };
         // An offset beyond the end gets only the checksum.
-        Ok(self.read_chunk(part, position, usize::MAX).await?.checksum == checksum)
+        Ok(self.read_chunk(part, position, usize::MAX, None).await?.checksum == checksum)
     }
 
-    async fn read_chunk(&self, part: MetadataPart, position: Position, offset: usize) -> anyhow::Result<MetadataChunk> {
-        match self.node.control.call(&Request::ReadMetadata { part, position, offset }, READ_RETRY_DURATION).await? {
+    async fn read_chunk(
+        &self,
+        part: MetadataPart,
+        position: Position,
+        offset: usize,
+        base_checksum: Option<u64>,
+    ) -> anyhow::Result<MetadataChunk> {
+        let request = Request::ReadMetadata { part, position, offset, base_checksum };
+        match self.node.control.call(&request, READ_RETRY_DURATION).await? {
             Response::MetadataChunk(chunk) => Ok(chunk),
             response => Err(build_response_error(&response).into()),
         }
     }
 
-    async fn fetch_part(&self, part: MetadataPart, position: Position) -> anyhow::Result<TempPath> {
+    /// Returns the synced file and its checksum. `base_checksum` is that of the stored part.
+    async fn fetch_part(
+        &self,
+        part: MetadataPart,
+        position: Position,
+        mut base_checksum: Option<u64>,
+    ) -> anyhow::Result<(TempPath, u64)> {
         let mut file = self.run_blocking(MetadataFiles::create_file).await?;
         let (mut offset, mut checksum, mut is_complete) = (0, None, false);
         while !is_complete {
-            let chunk = self.read_chunk(part, position, offset).await?;
+            let chunk = self.read_chunk(part, position, offset, base_checksum.take()).await?;
+            if offset == 0 && !chunk.base_copies.is_empty() {
+                let checksum = chunk.checksum;
+                match self.run_blocking(move |files| files.apply_delta(part, &chunk)).await {
+                    Ok(file) => return Ok((file, checksum)),
+                    Err(error) => tracing::warn!(?part, %error, "cannot apply a delta; reading the whole part"),
+                }
+                continue;
+            }
             ensure!(*checksum.get_or_insert(chunk.checksum) == chunk.checksum, "{part:?} changed while it was read");
             (offset, is_complete) = (offset + chunk.bytes.len(), chunk.is_last);
             file = self.run_blocking(move |_| append_and_sync(&mut file, &chunk.bytes).map(|()| file)).await?;
         }
-        Ok(file.into_temp_path())
+        Ok((file.into_temp_path(), checksum.expect("a part has a chunk")))
     }
 
     async fn persist_part(&self, part: MetadataPart, file: TempPath) -> io::Result<()> {

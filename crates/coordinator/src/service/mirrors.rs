@@ -1,5 +1,7 @@
 //! Serves the metadata that the aggregators store.
 
+mod deltas;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +15,7 @@ use shardfold_core::protocol::metadata::{MetadataChunk, MetadataPart, Position, 
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
+use self::deltas::Deltas;
 use super::backups::BackupStates;
 use super::confirmations::Confirmations;
 use super::history_reader::HistoryReader;
@@ -30,10 +33,11 @@ pub struct Mirrors {
     pub record_holders: RecordHolders,
     /// Every aggregator reads the same parts at about the same time.
     cache: Mutex<VecDeque<CachedPart>>,
+    deltas: Deltas,
     history_reader: HistoryReader,
 }
 
-type CachedRecord = Arc<OnceCell<Vec<u8>>>;
+type CachedRecord = Arc<OnceCell<Arc<Vec<u8>>>>;
 
 struct CachedPart {
     key: (MetadataPart, Position),
@@ -82,8 +86,8 @@ impl Mirrors {
     ) -> Option<Response> {
         let result = match request {
             Request::PollMetadata(report) => self.handle_poll(raft_node, backup_states, node, report).await,
-            &Request::ReadMetadata { part, position, offset } => {
-                self.read_chunk(raft_node, node, part, position, offset).await
+            &Request::ReadMetadata { part, position, offset, base_checksum } => {
+                self.read_chunk(raft_node, node, part, position, offset, base_checksum).await
             }
             // It may have been added by entries that a restore has lost. Otherwise its first poll is refused.
             Request::GetModel { .. } => {
@@ -136,6 +140,7 @@ impl Mirrors {
         part: MetadataPart,
         position: Position,
         offset: usize,
+        base_checksum: Option<u64>,
     ) -> Result<Response> {
         let machine = &raft_node.storage.machine;
         let cached = {
@@ -147,13 +152,20 @@ impl Mirrors {
             }
             self.get_cached_record((part, state.get_head_position()))
         };
-        let read_part = || self.history_reader.read_records(machine, move |state| encode_part(state, part));
+        let read_part =
+            || self.history_reader.read_records(machine, move |state| encode_part(state, part).map(Arc::new));
         let record = cached.get_or_try_init(read_part).await?;
+        if (part, offset) == (MetadataPart::Configuration, 0)
+            && let Some(delta) = self.deltas.find_delta(record, base_checksum).await
+        {
+            return Ok(Response::MetadataChunk(delta));
+        }
         let rest = record.get(offset..).unwrap_or_default();
         Ok(Response::MetadataChunk(MetadataChunk {
             bytes: rest[..rest.len().min(CHUNK_BYTES)].to_vec().into(),
             is_last: rest.len() <= CHUNK_BYTES,
-            checksum: u64::from_le_bytes(*record.last_chunk().expect("a record ends with its checksum")),
+            checksum: get_checksum(record),
+            base_copies: Vec::new(),
         }))
     }
 
@@ -167,6 +179,10 @@ impl Mirrors {
         cache.truncate(CACHED_PART_COUNT);
         cache[0].record.clone()
     }
+}
+
+fn get_checksum(record: &[u8]) -> u64 {
+    u64::from_le_bytes(*record.last_chunk().expect("a record ends with its checksum"))
 }
 
 fn encode_part(state: &ClusterState, part: MetadataPart) -> Result<Vec<u8>> {

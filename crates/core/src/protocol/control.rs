@@ -205,7 +205,14 @@ pub enum Request {
     /// Replies `MetadataHead`, or `Pending` while the leader has not begun a timeline.
     PollMetadata(Box<PositionReport>),
     /// Reads a part as of `position` or later. Replies `MetadataChunk`.
-    ReadMetadata { part: MetadataPart, position: Position, offset: usize },
+    ReadMetadata {
+        part: MetadataPart,
+        position: Position,
+        offset: usize,
+        /// The checksum of the caller's copy of the part. The reply may then have `base_copies`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        base_checksum: Option<u64>,
+    },
     /// `boot_id` is random, and `timeline` is from the last `MetadataHead`. Replies `Registered`.
     /// `Conflict` asks for another attempt. Releases before 0.5.0 send no `memory_limit_bytes`.
     Register { disk: DiskId, boot_id: u64, timeline: TimelineId, memory_limit_bytes: Option<u64> },

@@ -155,12 +155,41 @@ pub enum MetadataPart {
     Actions(u64),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MetadataChunk {
     pub bytes: ByteBuf,
     pub is_last: bool,
     /// Of the whole part, which can change between two chunks.
     pub checksum: u64,
+    /// With any of these, the chunk is a delta: they and `bytes` make up the whole part.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub base_copies: Vec<BaseCopy>,
+}
+
+/// `length` bytes at `offset` of the reader's earlier copy, which are inserted at `position` of `MetadataChunk::bytes`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BaseCopy {
+    pub position: usize,
+    pub offset: u64,
+    pub length: u64,
+}
+
+pub enum DeltaPiece<'a> {
+    Bytes(&'a [u8]),
+    Base { offset: u64, length: u64 },
+}
+
+impl MetadataChunk {
+    /// Returns the content in order, or `None` if the positions of `base_copies` descend or exceed `bytes`.
+    pub fn list_pieces(&self) -> Option<Vec<DeltaPiece<'_>>> {
+        let (mut pieces, mut start) = (Vec::new(), 0);
+        for &BaseCopy { position, offset, length } in &self.base_copies {
+            pieces.extend([DeltaPiece::Bytes(self.bytes.get(start..position)?), DeltaPiece::Base { offset, length }]);
+            start = position;
+        }
+        pieces.push(DeltaPiece::Bytes(&self.bytes[start..]));
+        Some(pieces)
+    }
 }
 
 /// The latest states that one aggregator has seen.
