@@ -11,7 +11,7 @@ use shardfold_core::error::Error;
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::protocol::data::{UploadCompression, UploadReply};
 use shardfold_core::rebase::LaneMask;
-use shardfold_transport::{FrameWriter, LinkMeter, RateLimiter, read_tcp_info};
+use shardfold_transport::{FrameWriter, LinkMeter, MAX_PLAINTEXT_BYTES, RateLimiter, read_tcp_info};
 
 use super::encoder::UploadEncoder;
 use super::session::Session;
@@ -134,7 +134,12 @@ impl<'a> PayloadSender<'a> {
         for block in blocks {
             self.check_block(&mut buffer, slice, block).await?;
         }
-        self.writer.queue_message(&UploadReply::Blocks { slice, first_block, block_count })?;
+        let reply = UploadReply::Blocks { slice, first_block, block_count };
+        // Blocks that fill no TLS record share a write with the next replies.
+        if buffer.bytes.len() < MAX_PLAINTEXT_BYTES {
+            return self.send_reply(&reply, &buffer.bytes, buffer.bytes.len()).await;
+        }
+        self.writer.queue_message(&reply)?;
         let mut chunks = buffer.bytes.chunks(self.chunk_bytes as usize);
         while let Some(chunk) = chunks.next() {
             let has_more = (has_more || chunks.len() > 0) && self.limiter.get_rate().is_none();
