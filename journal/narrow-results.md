@@ -10,7 +10,7 @@ With MXFP8 uploads, float32 downloads are four fifths of a period's bytes. `prod
 | Store only float32, and round while serving | Not built. The manifest needs the digests of the rounded bytes, `sendfile` needs them on disk, and each holder would round again after a restart |
 | The result stays float32, and a further sum is served | Not built. Caches, objects, the download order and the upload's reference all find a round's `Final` sum, and a client of 0.6.0 would silently train from other values than its peers |
 | The result is BF16, and `MasterWeights` is the unrounded one | Not built. That sum has 4 bytes for every lane and zeros for copied tensors, so it is no model file. Sites must not read it in a 16-bit model, and only the kind keeps them from it |
-| The result is BF16, and `Unrounded` has the bytes that it would otherwise have | Chosen. `fetch --dtype f32` and archives use the ordinary download with another name, and an archive is that of a float32 round, which any release publishes |
+| The result is BF16, and `Unrounded` has the bytes that it would otherwise have | Chosen. `fetch --dtype f32` and archives use the ordinary download with another name, and an archive has the tensors of a float32 round |
 
 The step loads its master weights from `Unrounded`, so a float32 model stores no third copy. A model that also has 16-bit tensors stores all three.
 
@@ -31,5 +31,5 @@ whose values merely round to the result would count as current and stay, and wei
 ## Archives
 
 The first version restored a round unrounded, so the round after it differed from the uninterrupted run's ([N482](bugs/N482-archive-restores-unrounded-result.md)). The state's file
-now records the result's dtype, and the import's step rounds the published weights. The weights' own metadata would also cover a round without an optimizer, but it becomes the
-model's metadata in a new cluster, and a publish into the old one compares it.
+then recorded the result's dtype, which missed rounds without an optimizer ([N570](bugs/N570-archive-without-state-restores-unrounded-result.md)). The weights' own metadata has it now.
+That entry is left out of every layout, because it would otherwise become the model's metadata in a new cluster, and a publish into the old one would compare it.

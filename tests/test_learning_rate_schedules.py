@@ -1,4 +1,5 @@
 """A warm-up and a decay of the server optimizer's learning rate."""
+# ruff: noqa: F811
 
 import math
 
@@ -6,7 +7,9 @@ import numpy as np
 import pytest
 
 from tests.support.command import EXIT_USAGE
+from tests.support.object_store import BUCKET
 from tests.support.recovery import recover_after_all_reports, restore_coordinators, save_coordinators
+from tests.test_archive import create_cluster, store  # noqa: F401
 from tests.test_optimizer import NESTEROV, Federation
 from tests.test_text_output import read_output
 
@@ -79,6 +82,17 @@ def test_rollback_and_first_step_and_publish_move_the_step(federation):
     federation.expected_rounds[published] = federation.expected_rounds[1]
     set_schedule(cluster)
     run_next_round(federation, published, 0)
+
+
+def test_archive_has_the_step(create_cluster, tmp_path):
+    first, second = (Federation(create_cluster, tmp_path, coordinators=1) for _ in range(2))
+    first.cluster.open_round(base=1, first_step=2, **NESTEROV, **COSINE)
+    archived, url = run_next_round(first, 1, 2), f"s3://{BUCKET}/step.safetensors"
+    first.cluster.run_command("archive", url, round=archived).expect_success()
+    restored = second.cluster.run_command("model", "publish", url).expect_success()["round"]
+    second.expected_rounds[restored] = first.expected_rounds[archived]
+    set_schedule(second.cluster)
+    run_next_round(second, restored, 3)
 
 
 def test_invalid_options_are_refused_with_their_cause(federation):

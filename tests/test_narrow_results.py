@@ -204,6 +204,32 @@ def test_training_continues_from_an_archive(create_cluster, store, tmp_path, is_
     second.run_round(second.check_round(rollback), NESTEROV, result_dtype="f32")
 
 
+@pytest.mark.parametrize("has_state", [False, True])
+def test_archive_without_optimizer_state_is_rounded_again(create_cluster, store, tmp_path, has_state):
+    federation = Federation(create_cluster, tmp_path, coordinators=1)
+    first, url = federation.cluster, f"s3://{BUCKET}/{tmp_path.name}.safetensors"
+    paths = save_models(tmp_path / "updates", {site: federation.generate_update(site) for site in WEIGHTS})
+    archived = first.run_round(paths, WEIGHTS, base=1, optimizer="sgd" if has_state else None, **BF16)
+    first.run_command("archive", url, round=archived).expect_success()
+    (archive_path := tmp_path / "archive.safetensors").write_bytes(store.read_object(url.split("/")[-1]))
+    second = create_cluster(archive_path, WEIGHTS, coordinators=1)
+    served, unrounded = (fetch_tensors(first, archived, dtype=dtype) for dtype in (None, "f32"))
+    assert BFLOAT16 in [tensor.dtype for tensor in served.values()]
+    for cluster, source in [(first, url), (second, archive_path)]:
+        published = cluster.run_command("model", "publish", source, no_optimizer_state=has_state or None)
+        assert not published.expect_success()["has_optimizer_state"]
+        restored = published.last_line["round"]
+        assert_same_tensors(fetch_tensors(cluster, restored), served)
+        assert_same_tensors(fetch_tensors(cluster, restored, dtype="f32"), unrounded)
+
+    # The archive's dtype is no part of the model that it has defined.
+    mean = second.run_round(paths, WEIGHTS)
+    published = second.run_command("model", "publish", second.fetch_round(mean, ".safetensors"))
+    assert published.expect_success()["round"] == mean + 1
+    second.run_command("schedule", "set", every="1h").expect_success()
+    assert "schedule clear" in second.run_command("model", "publish", archive_path).last_line["message"]
+
+
 def run_vector_rounds(start_cluster, directory, element_count):
     """Returns a cluster and the unrounded results of its rounds 1 and 2, which differ as after training."""
     generator = np.random.default_rng(0)

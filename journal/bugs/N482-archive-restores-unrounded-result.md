@@ -6,6 +6,6 @@
 
 **Cause.** An archive held the unrounded result and did not record the result's dtype, and the import of its state did not round.
 
-**Fix.** The state's file has `shardfold.result_dtype`, and the import's step rounds to it. The first test of the import expected the unrounded result, so it did not show the difference.
+**Fix.** The archive has `shardfold.result_dtype`, and the import's step rounds to it. The first test of the import expected the unrounded result, so it did not show the difference.
 
 **Test.** `test_training_continues_from_an_archive` in `tests/test_narrow_results.py`.

@@ -30,6 +30,14 @@ class TensorSpec(TypedDict):
     is_averaged: bool
 
 
+class ModelFile(TypedDict):
+    """A file of `publish(files=...)`, with the BLAKE3 hash of its content."""
+
+    name: str
+    byte_count: int
+    digest: str
+
+
 class ModelDescription(TypedDict):
     """`origin` is the round that introduced the model. `tied` maps each recorded alias to its stored name."""
 
@@ -38,6 +46,7 @@ class ModelDescription(TypedDict):
     frozen: list[TensorSpec]
     tied: dict[str, str]
     metadata: dict[str, str]
+    files: list[ModelFile]
 
 
 class Refusal(TypedDict):

@@ -128,7 +128,11 @@ fn describe_model(model: &Model) -> Value {
     tied.retain(|name, stored_name| !names.contains(name) && names.contains(&*stored_name));
     let frozen = model.frozen.as_ref().map_or(json!([]), |frozen| describe_tensors(&frozen.layout));
     let tensors = describe_tensors(&model.layout);
-    json!({"origin": model.origin, "tensors": tensors, "frozen": frozen, "tied": tied, "metadata": layout.metadata})
+    let files = model.files.as_ref().map_or(json!([]), |files| json!(files));
+    json!({
+        "origin": model.origin, "tensors": tensors, "frozen": frozen, "tied": tied, "metadata": layout.metadata,
+        "files": files,
+    })
 }
 
 /// Returns a list of `shardfold.views.TensorSpec`.

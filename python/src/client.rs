@@ -9,7 +9,8 @@ use pyo3::prelude::*;
 use serde::Deserialize;
 use serde_json::json;
 use shardfold_client::{
-    FetchOptions, ModelChange, Progress, SubmitOptions, Until, Update, WritableTensor, verify_receipt,
+    FetchOptions, FileMode, FileReport, ModelChange, Progress, SubmitOptions, Until, Update, WritableTensor,
+    verify_receipt,
 };
 use shardfold_config::{Profile, parse_duration, parse_rate};
 use shardfold_core::error::Result;
@@ -101,6 +102,8 @@ struct DownloadArguments {
     max_rate: Option<String>,
     is_uncompressed: bool,
     cache: Option<String>,
+    files: FileMode,
+    is_only_files: bool,
     /// The names of the targets whose memory overlaps on any rank.
     shared_groups: Vec<Vec<String>>,
 }
@@ -286,6 +289,7 @@ impl Client {
         self.wait_for_future(py, future, &Progress::default(), on_poll).map(RoundResult)
     }
 
+    /// Returns the JSON of a `FileReport`.
     fn download(
         &self,
         result: PyRef<'_, RoundResult>,
@@ -293,14 +297,16 @@ impl Client {
         reference: Option<Location<'_>>,
         options: &str,
         on_poll: PollCallback<'_>,
-    ) -> PyResult<()> {
+    ) -> PyResult<String> {
         let (reference, _reference_lease) = reference.as_ref().map(Location::build_update).unzip();
         let py = result.py();
-        let DownloadArguments { max_rate, is_uncompressed, cache, shared_groups } = parse_arguments(options)?;
+        let DownloadArguments { max_rate, is_uncompressed, cache, files, is_only_files, shared_groups } =
+            parse_arguments(options)?;
         let max_rate = parse_max_rate(max_rate)?;
-        let options = FetchOptions { max_rate, reference, is_uncompressed, cache, ..Default::default() };
+        let options =
+            FetchOptions { max_rate, reference, is_uncompressed, cache, file_mode: files, ..Default::default() };
         let (client, result, progress) = (self.clone_client(), result.0.clone(), options.progress.clone());
-        match target {
+        let report = match target {
             Participant::Rank(arguments) => {
                 let (rank, _lease) = arguments.build_rank()?;
                 // Set by whichever comes first: an interrupt, or this rank's vote for success, which it cannot take back.
@@ -321,19 +327,25 @@ impl Client {
                 if is_decided.swap(true, Ordering::SeqCst) && !task.is_finished() {
                     _ = py.detach(|| runtime.block_on(&mut task));
                 }
-                outcome
+                outcome.map(|()| FileReport::default())
             }
             Participant::Process(Location::Path(path)) => {
-                let future = async move { client.fetch_to_path(&result, &path, &options).await };
+                let future = async move {
+                    match is_only_files {
+                        true => client.fetch_files(&result, &path, &options).await,
+                        false => client.fetch_to_path(&result, &path, &options).await,
+                    }
+                };
                 self.wait_for_future(py, future, &progress, on_poll)
             }
             Participant::Process(Location::Memory(set)) => {
                 let lease = Lease::default();
                 let future =
                     fetch_into_tensors(client, result, set.get().build_tensors(&lease), options, shared_groups);
-                self.wait_for_future(py, future, &progress, on_poll)
+                self.wait_for_future(py, future, &progress, on_poll).map(|()| FileReport::default())
             }
-        }
+        };
+        Ok(json!(report?).to_string())
     }
 
     fn verify_receipt(&self, py: Python<'_>, receipt: &str, source: Option<Location<'_>>) -> PyResult<String> {

@@ -43,12 +43,12 @@ mod widening;
 
 pub use client::Client;
 pub use fetch::{FetchOptions, RoundResult};
-pub use files::{FLAT_TENSOR_NAME, bind_targets, build_flat_layout, read_model};
+pub use files::{FLAT_TENSOR_NAME, FileMode, FileReport, bind_targets, build_flat_layout, read_model};
 pub use narrowing::Narrowing;
 pub use progress::{Phase, Progress};
 pub use ranks::{PartPosition, Rank, WritableTensor, generate_rank_credentials};
 pub use records::verify_receipt;
 pub use source::{DiscardSink, MemoryTensor, RangeSink, RangeSource, SourceUsage, Update};
-pub use stored_object::StoredObject;
+pub use stored_object::{Sidecar, StoredObject};
 pub use submit::{ModelChange, PreparedUpdate, Receipt, SubmitOptions, Until};
 pub use verify::Verification;

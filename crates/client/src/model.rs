@@ -67,8 +67,8 @@ impl Client {
             return Ok((name, model));
         }
         let response = self.call(Request::GetModel { with_layout: true, round: self.model.round }).await?;
-        let model = expect_response!(response, Response::Model { name, vector, layout: Some(layout), frozen, .. } => {
-            (name, Model { origin: name.origin, layout, vector, frozen })
+        let model = expect_response!(response, Response::Model { name, vector, layout: Some(layout), frozen, files, .. } => {
+            (name, Model { origin: name.origin, layout, vector, frozen, files })
         })?;
         Ok(self.model.last_model.lock().insert(model).clone())
     }

@@ -104,7 +104,9 @@ impl Client {
             if download.kind.is_publish() { model.clone().apply_result_dtypes(download.kind) } else { model.clone() };
         let is_converted = model.origin == round && model.vector.is_output_f32;
         let mut sources = open_updates(accepted_updates, input_model, has_frozen, is_converted);
-        let geometry = if has_frozen {
+        let files =
+            if model.origin == round && model.files.is_some() { self.read_stored_files(round).await? } else { None };
+        let geometry = if has_frozen || files.is_some() {
             model.build_full_geometry(download.kind)
         } else {
             Geometry::new(&model.vector, download.kind).round_result(download.rounding.as_ref())
@@ -117,7 +119,10 @@ impl Client {
         let narrowing =
             download.accepted.first().and_then(|(_, offer)| Narrowing::new(&model.layout, offer.update_dtype));
         for (site, offer) in &download.accepted {
-            let source = sources.recv().await.expect("each site has an update")?;
+            let mut source = sources.recv().await.expect("each site has an update")?;
+            if let Some(files) = files.clone() {
+                source = files.append_to(source, shared.0.count_input_tensor_bytes());
+            }
             group.add_input(apply_narrowing(source, narrowing.clone()), offer.weight);
             group.is_last = Some(site) == sites.last();
             if !group.is_last && !group.has_reached(limit) {

@@ -101,6 +101,9 @@ pub struct Geometry {
     runs: Vec<Run>,
     /// The slices and lanes of the vector. Those of frozen tensors follow them.
     vector_end: (u32, u64),
+    /// The lanes of the last slice, if that has the model's files.
+    #[serde(default)]
+    file_lane_count: u64,
 }
 
 impl Geometry {
@@ -122,6 +125,7 @@ impl Geometry {
             block_lane_count,
             runs: assign_byte_offsets(runs),
             vector_end: (slice_count, lane_offset),
+            file_lane_count: 0,
         }
     }
 
@@ -158,6 +162,16 @@ impl Geometry {
         self.slice_count += slice_count;
     }
 
+    pub(crate) fn append_file_slice(&mut self, byte_count: u64) {
+        self.append_frozen_slices(byte_count, 1);
+        self.file_lane_count = byte_count;
+    }
+
+    /// Returns the size of an update without the model's files.
+    pub fn count_input_tensor_bytes(&self) -> u64 {
+        self.get_offsets(self.lane_count - self.file_lane_count).0
+    }
+
     pub fn count_runs(&self) -> usize {
         self.runs.len()
     }
@@ -171,9 +185,12 @@ impl Geometry {
     }
 
     pub fn get_slice_lanes(&self, slice: SliceIndex) -> Range<u64> {
-        let ((first_slice, first_lane), (end_slice, end_lane)) = match slice.0 < self.vector_end.0 {
-            true => ((0, 0), self.vector_end),
-            false => (self.vector_end, (self.slice_count, self.lane_count)),
+        let tensor_end =
+            (self.slice_count - u32::from(self.file_lane_count > 0), self.lane_count - self.file_lane_count);
+        let ((first_slice, first_lane), (end_slice, end_lane)) = match slice.0 {
+            index if index < self.vector_end.0 => ((0, 0), self.vector_end),
+            index if index < tensor_end.0 => (self.vector_end, tensor_end),
+            _ => (tensor_end, (self.slice_count, self.lane_count)),
         };
         let (lane_count, slice_count) = (u128::from(end_lane - first_lane), u128::from(end_slice - first_slice).max(1));
         let get_start = |index: u32| first_lane + (lane_count * u128::from(index - first_slice) / slice_count) as u64;

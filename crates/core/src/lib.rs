@@ -22,6 +22,7 @@ pub mod layout;
 pub mod leader;
 pub mod metrics;
 pub mod model;
+pub mod model_files;
 pub mod pooled_buffer;
 pub mod protocol;
 pub mod rebase;

@@ -1,4 +1,4 @@
-//! A model: the tensors that sites update, and those that are frozen.
+//! A model: the tensors that sites update, those that are frozen, and its files.
 
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use crate::digest::Digest;
 use crate::geometry::{Geometry, RoundKind, VectorSpec};
 use crate::ids::RoundId;
 use crate::layout::Layout;
+use crate::model_files::ModelFiles;
 
 pub const MAX_SLICE_COUNT: u32 = 65_536;
 const MIN_SLICES_PER_AGGREGATOR: u64 = 8;
@@ -28,6 +29,9 @@ pub struct Model {
     pub vector: Arc<VectorSpec>,
     #[serde(default)]
     pub frozen: Option<FrozenTensors>,
+    /// Only `origin` stores them, in one slice after the frozen ones. Needs feature version 7.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub files: Option<Arc<ModelFiles>>,
 }
 
 /// Tensors that only the model's `origin` stores, as bytes, in slices that follow the vector's.
@@ -42,7 +46,7 @@ pub struct FrozenTensors {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ModelName {
     pub origin: RoundId,
-    /// Covers the tensors, their metadata and their slices.
+    /// Covers the tensors, their metadata, their slices and the files.
     pub definition: Digest,
     /// The digest of the origin's result, if that has frozen tensors.
     frozen_digest: Option<Digest>,
@@ -51,9 +55,23 @@ pub struct ModelName {
 impl Model {
     /// `result_digest` is the origin's, once it has committed.
     pub(crate) fn build_name(&self, result_digest: Option<Digest>) -> ModelName {
-        let encoded = serde_json::to_vec(&(&self.layout, &self.vector, &self.frozen)).expect("a model is plain data");
+        let mut encoded =
+            serde_json::to_vec(&(&self.layout, &self.vector, &self.frozen)).expect("a model is plain data");
+        if let Some(files) = &self.files {
+            serde_json::to_writer(&mut encoded, files).expect("a model is plain data");
+        }
         let frozen_digest = result_digest.filter(|_| self.frozen.is_some());
         ModelName { origin: self.origin, definition: Digest::hash_parts(&[&encoded]), frozen_digest }
+    }
+
+    /// Returns the number of slices that only `origin` stores: those of the frozen tensors and of the files.
+    pub fn count_frozen_slices(&self) -> u32 {
+        self.frozen.as_ref().map_or(0, |frozen| frozen.slice_count) + u32::from(self.files.is_some())
+    }
+
+    /// Returns `origin` if every round of this model needs it.
+    pub fn get_frozen_round(&self) -> Option<RoundId> {
+        (self.count_frozen_slices() > 0).then_some(self.origin)
     }
 
     /// Hashes all that decides which tensors an update may have: the layouts' IDs, and the ties in their metadata.
@@ -81,11 +99,14 @@ impl Model {
         layout
     }
 
-    /// Returns the geometry of `build_full_layout`. Its leading slices are those of `Geometry::new`.
+    /// Returns the geometry of `build_full_layout` and the files. Its leading slices are those of `Geometry::new`.
     pub fn build_full_geometry(&self, kind: RoundKind) -> Geometry {
         let mut geometry = Geometry::new(&self.vector, kind);
         if let Some(frozen) = &self.frozen {
             geometry.append_frozen_slices(frozen.layout.count_bytes(), frozen.slice_count);
+        }
+        if let Some(files) = &self.files {
+            geometry.append_file_slice(files.count_bytes());
         }
         geometry
     }

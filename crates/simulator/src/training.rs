@@ -7,6 +7,7 @@ use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::ids::RoundId;
 use shardfold_core::layout::{LaneType, TensorSpec};
 use shardfold_core::model::{FrozenTensors, Model};
+use shardfold_core::model_files::{ModelFile, ModelFiles};
 use shardfold_core::protocol::control::{Request, RoundOptions};
 use shardfold_core::protocol::optimizer_options::OptimizerOptions;
 use shardfold_core::step::OptimizerKind;
@@ -18,7 +19,7 @@ use crate::{Config, Simulation};
 /// These first sites are never revoked, so that `min_sites` stays within reach.
 const PERMANENT_SITE_COUNT: usize = 2;
 
-fn draw_model(config: &Config, random: &mut impl Rng) -> Model {
+fn draw_model(config: &Config, has_files: bool, random: &mut impl Rng) -> Model {
     let mut tensors = config.tensors.clone();
     tensors[0].1 += random.random_range(0..3);
     let genesis = Config { tensors, slice_count: random.random_range(1..=6), ..config.clone() }.build_genesis();
@@ -26,7 +27,9 @@ fn draw_model(config: &Config, random: &mut impl Rng) -> Model {
         layout: Config { tensors: vec![(LaneType::Byte, 20)], ..config.clone() }.build_genesis().layout,
         slice_count: random.random_range(1..=2),
     });
-    Model { origin: RoundId::default(), layout: genesis.layout, vector: genesis.vector, frozen }
+    let file = ModelFile { name: "config.json".into(), byte_count: 9, digest: Default::default() };
+    let files = has_files.then(|| ModelFiles(vec![file]).into());
+    Model { origin: RoundId::default(), layout: genesis.layout, vector: genesis.vector, frozen, files }
 }
 
 /// Returns a request that opens a round. The leader may refuse its base.
@@ -35,7 +38,10 @@ pub(crate) fn draw_opening(config: &Config, state: &ClusterState, random: &mut i
     let base = kept_rounds.iter().rev().take(random.random_range(1..=3)).choose(random).map(RoundId);
     let options = RoundOptions { sites: None, ..config.round_options.clone() };
     match (random.random_range(0..10), base) {
-        (0 | 1, _) => Request::ChangeModel { request_id, model: draw_model(config, random), is_f32: false },
+        (draw @ (0 | 1), _) => {
+            let model = draw_model(config, draw == 1 && state.has_feature_version(FeatureVersion::V7), random);
+            Request::ChangeModel { request_id, model, is_f32: false, may_remove_files: true }
+        }
         (2, Some(base)) => Request::OpenRollback { request_id, base },
         (3..9, Some(_)) => {
             let kinds = [OptimizerKind::Sgd, OptimizerKind::Nesterov, OptimizerKind::Adam];

@@ -40,6 +40,7 @@ class Operator(Client):
         self,
         model: Update,
         *,
+        files: FilePath | Iterable[FilePath] | None = None,
         new_layout: bool = False,
         freeze: str | Iterable[str] = (),
         copy: str | Iterable[str] = (),
@@ -56,11 +57,16 @@ class Operator(Client):
         `freeze` and `copy` imply that. `slices` changes the slice count. A new layout from the rank files of
         `torch.distributed.checkpoint` needs `rank_count`, the world size that saved them. A file whose
         `__metadata__` differs from the model's needs `new_layout`, or `ignore_metadata` to keep the model's.
+
+        `files` replaces the files that `fetch` writes into a directory. A directory stands for its
+        `config.json` and its tokenizer, and an empty list removes them.
         """
+        file_paths = [files] if isinstance(files, str | os.PathLike) else files
         change = {
             "is_new_layout": new_layout,
             "freeze_globs": [freeze] if isinstance(freeze, str) else list(freeze),
             "copy_globs": [copy] if isinstance(copy, str) else list(copy),
+            "file_paths": None if file_paths is None else [os.fspath(path) for path in file_paths],
             "slice_count": slices,
             "rank_count": rank_count,
             "should_ignore_metadata": bool(ignore_metadata),

@@ -1,6 +1,7 @@
 """The calls of a site: uploads, downloads, rounds and receipts."""
 
 import json
+import logging
 import math
 import operator
 import os
@@ -10,7 +11,7 @@ from copy import copy
 from functools import partial
 from itertools import chain
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar, cast
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar, cast, get_args
 
 from shardfold import _native
 from shardfold._arguments import (
@@ -66,6 +67,7 @@ if TYPE_CHECKING:
     from torch.distributed import ProcessGroup
 
 TensorType = TypeVar("TensorType", bound=Tensor)
+FileMode = Literal["update", "overwrite", "skip", "only"]
 FetchDtype = Literal["f32"] | None
 
 
@@ -325,6 +327,7 @@ class Client:
         progress: ProgressOption,
         reference: Update | None = None,
         shared_groups: Sequence[list[str]] = (),
+        files: FileMode = "update",
     ) -> int:
         source = self._convert_reference(reference, result.round)
         options = encode_arguments(
@@ -333,10 +336,16 @@ class Client:
                 "is_uncompressed": not self.compression,
                 "cache": self.cache,
                 "shared_groups": shared_groups,
+                "files": "update" if files == "only" else files,
+                "is_only_files": files == "only",
             }
         )
         with report_progress(progress, f"fetch round {result.round}") as on_poll:
-            self._get_native().download(result, target, source, options, self._add_cancellation(on_poll))
+            on_poll = self._add_cancellation(on_poll)
+            report = json.loads(self._get_native().download(result, target, source, options, on_poll))
+        if kept_files := report["kept_files"]:
+            message = "Kept this site's own %s in %s; files='overwrite' replaces them by the published ones"
+            logging.getLogger("shardfold").warning(message, ", ".join(kept_files), target)
         return result.round
 
     def fetch(
@@ -349,6 +358,7 @@ class Client:
         dtype: FetchDtype = None,
         max_rate: Rate | None = None,
         skip_frozen: bool = False,
+        files: FileMode = "update",
         reference: Update | None = None,
         progress: ProgressOption = None,
     ) -> int:
@@ -360,18 +370,22 @@ class Client:
         download smaller; the default is what the call overwrites.
 
         A round with `result_dtype="bf16"` is written as BF16. `dtype="f32"` selects its unrounded result.
+
+        A directory also gets the model's published files, but keeps any that the site has saved or changed.
+        `files` can also "overwrite" those, "skip" all files, or fetch "only" the files without the tensors.
         """
+        if files not in get_args(FileMode):
+            raise build_argument_error(f"files={files!r}; expected one of {get_args(FileMode)}")
         # `Path` would drop the trailing slash that selects a checkpoint directory.
         output = os.fspath(output)
         if output.endswith(PICKLE_SUFFIXES):
             raise build_argument_error(f"output={output} names a pickle file; use the suffix .safetensors")
-        if after is not None:
+        if after is not None and files != "only":
             check_timeout = build_timeout_check(timeout, "committed round")
             self._get_native().check_output(output, skip_frozen, check_timeout)
         result = self._find_result(round, after, timeout, dtype, output)
-        return self._download(
-            result.skip_frozen_tensors() if skip_frozen else result, output, max_rate, progress, reference
-        )
+        result = result.skip_frozen_tensors() if skip_frozen else result
+        return self._download(result, output, max_rate, progress, reference, files=files)
 
     def fetch_into(
         self,

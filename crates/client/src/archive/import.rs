@@ -1,20 +1,22 @@
-//! Publishes the optimizer state that lies beside an archived result, as a second round.
+//! Gives an archived result its optimizer state and its rounding to BF16, in a second round after its publish.
 
+use std::fmt::Display;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_all;
+use futures::future::{OptionFuture, select_all};
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::geometry::Geometry;
 use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::Layout;
 use shardfold_core::model::Model;
 use shardfold_core::protocol::archive::ArchiveReply;
-use shardfold_core::protocol::control::{Request, RoundChange, RoundOptions};
+use shardfold_core::protocol::control::{Request, RoundChange};
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::Endpoint;
 use shardfold_core::settings::NodeRole;
@@ -24,47 +26,54 @@ use tokio::time::{sleep, timeout};
 
 use super::SILENCE_TIMEOUT;
 use super::state_file::{
-    RESULT_DTYPE_KEY, RESULT_KEY, ResultIdentity, STEP_COUNT_KEY, VARIABLES, combine_digests, list_state_tensors,
+    LEARNING_RATE_STEP_KEY, RESULT_KEY, ResultIdentity, STEP_COUNT_KEY, VARIABLES, combine_digests, list_state_tensors,
 };
 use crate::client::Client;
 use crate::dialer::MAX_DATA_MESSAGE_BYTES;
-use crate::files::TensorSet;
+use crate::files::{RESULT_DTYPE_KEY, TensorSet};
 use crate::model::open_tensors;
 use crate::parallel::{map_parallel, run_blocking};
 use crate::source::{RangeSource, Update};
-use crate::stored_object::{StoredObject, URL_PREFIX, build_state_name};
+use crate::stored_object::{Sidecar, StoredObject, URL_PREFIX};
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// How often each aggregator is asked what it lacks. Slices can move at any time before the commit.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const SKIP_ADVICE: &str = "to publish only the weights, pass --no-optimizer-state";
 
-/// State that is hashed, and that belongs to the published weights.
-pub(crate) struct StateImport {
+pub(crate) struct ArchiveImport {
+    state: Option<HashedState>,
+    result_dtype: ResultDtype,
+}
+
+/// Optimizer state that belongs to the published weights.
+struct HashedState {
     source: Arc<dyn RangeSource>,
     geometry: Geometry,
     sums: Vec<ImportedSum>,
-    result_dtype: ResultDtype,
 }
 
 fn add_skip_advice(error: Error) -> Error {
     Error::new(error.code, format!("{error}; {SKIP_ADVICE}"))
 }
 
-/// Opens the state beside `update`, or else beside the file to which it links, if there is one.
-pub(crate) async fn open_state(update: &Update) -> Result<Option<TensorSet>> {
+/// Opens the `sidecar` beside `update`, or else beside the file to which it links, if there is one.
+pub(crate) async fn open_sidecar(update: &Update, sidecar: Sidecar) -> Result<Option<TensorSet>> {
     let Update::Path(path) = update else { return Ok(None) };
-    let name = match path.to_str().and_then(build_state_name) {
+    let name = match path.to_str().and_then(|name| sidecar.build_name(name)) {
         Some(url) if url.starts_with(URL_PREFIX) => {
             StoredObject::from_url(&url)?.compare_content(None).await?.map(|_| url)
         }
         own_name => {
-            let target_name = path.canonicalize().ok().and_then(|target| build_state_name(target.to_str()?));
+            let target_name = path.canonicalize().ok().and_then(|target| sidecar.build_name(target.to_str()?));
             own_name.into_iter().chain(target_name).find(|name| Path::new(name).symlink_metadata().is_ok())
         }
     };
     let Some(name) = name else { return Ok(None) };
-    open_tensors(Update::Path(name.into())).await.map(Some).map_err(add_skip_advice)
+    open_tensors(Update::Path(name.into())).await.map(Some).map_err(|error| match sidecar {
+        Sidecar::OptimizerState => add_skip_advice(error),
+        Sidecar::ModelFiles => Error::new(error.code, format!("{error}; pass --files or --no-files to ignore it")),
+    })
 }
 
 async fn hash_ranges(source: Arc<dyn RangeSource>, ranges: Vec<Range<u64>>) -> Result<Vec<Digest>> {
@@ -103,63 +112,72 @@ async fn check_result(state: &TensorSet, weights: Arc<dyn RangeSource>, byte_cou
     Err(add_skip_advice(Error::new(ErrorCode::InvalidFile, message)))
 }
 
-/// Checks all that can be checked before `weights` are published as a round of `model` with `geometry`.
-pub(crate) async fn prepare_import(
-    client: &Client,
-    state: TensorSet,
-    model: &Model,
-    geometry: &Geometry,
-    weights: Arc<dyn RangeSource>,
-) -> Result<StateImport> {
-    if client.get_status().await?.schedule.is_some() {
-        let message =
-            "a scheduled round could open between the weights and their optimizer state; run `schedule clear` first";
-        return Err(add_skip_advice(Error::new(ErrorCode::Conflict, message)));
-    }
-    let state_geometry = Geometry::new(&model.vector, geometry.kind);
-    let is_paired = check_result(&state, weights, geometry.get_input_range(0..state_geometry.lane_count).end).await;
-    let geometry = state_geometry;
-    let stored = state.describe_tensors().tensors;
-    let variables = VARIABLES.iter().filter(|(_, prefix)| stored.iter().any(|tensor| tensor.name.starts_with(prefix)));
-    let kinds: Vec<_> = variables.map(|&(kind, _)| kind).collect();
-    let layout = Layout { tensors: list_state_tensors(&model.layout, &kinds), metadata: Default::default() };
-    let step_count = state.metadata.get(STEP_COUNT_KEY).map_or(Ok(0), |text| text.parse()).map_err(|error| {
-        add_skip_advice(Error::new(ErrorCode::InvalidFile, format!("{}: {STEP_COUNT_KEY}: {error}", state.origin)))
-    })?;
-    let parse_dtype = |text: &String| serde_json::from_value::<ResultDtype>(text.as_str().into());
-    let result_dtype =
-        state.metadata.get(RESULT_DTYPE_KEY).map_or(Ok(ResultDtype::F32), parse_dtype).map_err(|error| {
-            add_skip_advice(Error::new(
-                ErrorCode::InvalidFile,
-                format!("{}: {RESULT_DTYPE_KEY}: {error}", state.origin),
-            ))
-        })?;
-    client.check_option_support(&RoundOptions { result_dtype, ..Default::default() }).await.map_err(add_skip_advice)?;
-    // Other frozen or copied tensors fail both checks, and this one names them.
-    let source = run_blocking(move || state.bind(&layout)).await.map_err(add_skip_advice)?;
-    is_paired?;
-    let mut sums = Vec::new();
-    for (index, kind) in kinds.into_iter().enumerate() {
-        let ranges = geometry.iterate_slices().map(|slice| get_state_range(&geometry, index, slice)).collect();
-        sums.push(ImportedSum { kind, slice_digests: hash_ranges(source.clone(), ranges).await?, step_count });
-    }
-    Ok(StateImport { source, geometry, sums, result_dtype })
+/// Returns the metadata entry `key` of `tensors`, or the default if there is none.
+fn parse_entry<T: Default, E: Display>(
+    tensors: &TensorSet,
+    key: &str,
+    parse: impl Fn(&str) -> std::result::Result<T, E>,
+) -> Result<T> {
+    let value = tensors.metadata.get(key).map_or(Ok(T::default()), |text| parse(text));
+    value.map_err(|error| Error::new(ErrorCode::InvalidFile, format!("{}: {key}: {error}", tensors.origin)))
 }
 
-impl StateImport {
-    /// Commits the result of `base` again with this state, and returns that round.
+impl ArchiveImport {
+    /// Returns the dtype in which sites got the result that is archived as `weights`. Any other file has F32.
+    pub fn read_result_dtype(weights: &TensorSet) -> Result<ResultDtype> {
+        parse_entry(weights, RESULT_DTYPE_KEY, |text| serde_json::from_value(text.into()))
+    }
+
+    /// Checks all that can be checked before `weights` are published as a round of `model` with `geometry`. Returns `None`
+    /// if that round is the whole archive.
+    pub async fn prepare(
+        client: &Client,
+        state: Option<TensorSet>,
+        result_dtype: ResultDtype,
+        model: &Model,
+        geometry: &Geometry,
+        weights: Arc<dyn RangeSource>,
+    ) -> Result<Option<Self>> {
+        if state.is_none() && result_dtype.is_f32() {
+            return Ok(None);
+        }
+        if client.get_status().await?.schedule.is_some() {
+            let part = if state.is_some() { "optimizer state" } else { "rounding to BF16" };
+            let message = format!(
+                "a scheduled round could open between the weights and their {part}; run `schedule clear` first"
+            );
+            let error = Error::new(ErrorCode::Conflict, message);
+            return Err(if result_dtype.is_f32() { add_skip_advice(error) } else { error });
+        }
+        let state = match state {
+            Some(state) => Some(HashedState::new(state, model, geometry, weights).await?),
+            None => None,
+        };
+        let mut sums = state.iter().flat_map(|state| &state.sums);
+        if !result_dtype.is_f32() || sums.any(|sum| sum.learning_rate_step_count > 0) {
+            client.call(Request::CheckFeatureVersion(FeatureVersion::V7)).await?;
+        }
+        Ok(Some(Self { state, result_dtype }))
+    }
+
+    pub fn has_state(&self) -> bool {
+        self.state.is_some()
+    }
+
+    /// Commits the result of `base` again with the state and the rounding, and returns that round.
     pub async fn commit_round(&self, client: &Client, base: RoundId) -> Result<RoundId> {
         let committing = async {
             let request = Request::OpenStateImport {
                 request_id: rand::random(),
                 base,
-                imported_state: self.sums.clone(),
+                imported_state: self.state.as_ref().map(|state| state.sums.clone()).unwrap_or_default(),
                 result_dtype: self.result_dtype,
             };
             let round = client.call_for_round(request).await?.round;
+            let serving = OptionFuture::from(self.state.as_ref().map(|state| state.serve_aggregators(client, round)));
             let view = tokio::select! {
                 view = client.wait_import_round(round) => crate::calls::check_rollback(view?, base)?,
-                error = self.serve_aggregators(client, round) => {
+                Some(error) = serving => {
                     client.change_round(round, RoundChange::Abort).await?;
                     return Err(error);
                 }
@@ -167,12 +185,39 @@ impl StateImport {
             let build_error = |reason| Error::new(ErrorCode::Aborted, format!("round {round} was aborted: {reason}"));
             view.abort_reason.map(build_error).map_or(Ok(round), Err)
         };
+        let part = if self.has_state() { "optimizer state" } else { "rounding to BF16" };
         committing.await.map_err(|error| {
             Error::new(
                 error.code,
-                format!("round {base} has the weights without their optimizer state, so publish again: {error}"),
+                format!("round {base} has the weights without their {part}, so publish again: {error}"),
             )
         })
+    }
+}
+
+impl HashedState {
+    async fn new(state: TensorSet, model: &Model, geometry: &Geometry, weights: Arc<dyn RangeSource>) -> Result<Self> {
+        let state_geometry = Geometry::new(&model.vector, geometry.kind);
+        let is_paired = check_result(&state, weights, geometry.get_input_range(0..state_geometry.lane_count).end).await;
+        let geometry = state_geometry;
+        let stored = state.describe_tensors().tensors;
+        let variables =
+            VARIABLES.iter().filter(|(_, prefix)| stored.iter().any(|tensor| tensor.name.starts_with(prefix)));
+        let kinds: Vec<_> = variables.map(|&(kind, _)| kind).collect();
+        let layout = Layout { tensors: list_state_tensors(&model.layout, &kinds), metadata: Default::default() };
+        let parse_count = |key| parse_entry(&state, key, str::parse::<u64>).map_err(add_skip_advice);
+        let (step_count, learning_rate_step_count) =
+            (parse_count(STEP_COUNT_KEY)?, parse_count(LEARNING_RATE_STEP_KEY)?);
+        // Other frozen or copied tensors fail both checks, and this one names them.
+        let source = run_blocking(move || state.bind(&layout)).await.map_err(add_skip_advice)?;
+        is_paired?;
+        let mut sums = Vec::new();
+        for (index, kind) in kinds.into_iter().enumerate() {
+            let ranges = geometry.iterate_slices().map(|slice| get_state_range(&geometry, index, slice)).collect();
+            let slice_digests = hash_ranges(source.clone(), ranges).await?;
+            sums.push(ImportedSum { kind, slice_digests, step_count, learning_rate_step_count });
+        }
+        Ok(Self { source, geometry, sums })
     }
 
     /// Returns only an error that no retry avoids.

@@ -1,5 +1,5 @@
-//! Has the aggregators write a committed round to an object store, as one safetensors file for the result and one
-//! for any optimizer state.
+//! Has the aggregators write a committed round to an object store, as one safetensors file for the result, one for
+//! any optimizer state, and one for any files of the model.
 
 mod import;
 mod parts;
@@ -13,7 +13,6 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::ids::{NodeName, RoundId, SliceIndex, Version};
@@ -25,16 +24,18 @@ use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::protocol::view::{Download, Endpoint, ResultVersion, SliceLocation};
 use shardfold_core::settings::NodeSpec;
 use shardfold_core::sum_name::{SumKey, SumKind};
+use shardfold_core::update_kind::ResultDtype;
 use shardfold_transport::object_store::{StatusCode, has_status};
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::import::{open_state, prepare_import};
+pub(crate) use self::import::{ArchiveImport, open_sidecar};
 use self::parts::{ExcerptPlan, PartPlan, count_excerpt_bytes, plan_file, plan_parts};
 use self::state_file::{build_state_layout, combine_digests};
 use crate::client::{Client, expect_response};
 use crate::dialer::MAX_DATA_MESSAGE_BYTES;
 use crate::fetch::{RoundResult, get_key};
-use crate::stored_object::{ObjectIdentity, StoredObject, build_argument_error, retry_request};
+use crate::files::RESULT_DTYPE_KEY;
+use crate::stored_object::{ObjectIdentity, Sidecar, StoredObject, build_argument_error, retry_request};
 
 const PARTS_PER_AGGREGATOR: usize = 8;
 const MAX_UPLOAD_COUNT: usize = 4;
@@ -47,12 +48,14 @@ enum Content {
     Result,
     /// The slices of each variable in turn.
     OptimizerState,
+    ModelFiles,
 }
 
 impl Content {
     fn locate_slice(self, download: &Download, index: usize) -> (SumKey, &SliceLocation) {
         match self {
             Self::Result => (get_key(download, SliceIndex(index as u32)), &download.slices[index]),
+            Self::ModelFiles => Self::Result.locate_slice(download, download.slices.len() - 1),
             Self::OptimizerState => {
                 let slice_count = download.state[0].1.len();
                 let ((name, slices), index) = (&download.state[index / slice_count], index % slice_count);
@@ -61,30 +64,41 @@ impl Content {
         }
     }
 
-    fn iterate_slices(self, download: &Download) -> impl Iterator<Item = (SumKey, &SliceLocation)> {
+    fn iterate_slices(self, result: &RoundResult) -> impl Iterator<Item = (SumKey, &SliceLocation)> {
+        let download = &result.download;
         let slice_count = match self {
-            Self::Result => download.slices.len(),
+            Self::Result => result.count_tensor_slices(),
+            Self::ModelFiles => result.has_files().into(),
             Self::OptimizerState => download.state.iter().map(|(_, slices)| slices.len()).sum(),
         };
         (0..slice_count).map(move |index| self.locate_slice(download, index))
     }
 
-    /// Returns `None` if the round has no such content. The state's digest covers the result and its
-    /// dtype, which its header names.
+    /// Returns `None` if the round has no such content. The state's digest covers the result.
     fn build_identity(self, result: &RoundResult) -> Result<Option<ObjectIdentity>> {
-        let download = &result.download;
-        if self.iterate_slices(download).next().is_none() {
+        if self.iterate_slices(result).next().is_none() {
             return Ok(None);
         }
-        let state = self.iterate_slices(download).filter(|_| matches!(self, Self::OptimizerState));
-        let digests = Self::Result.iterate_slices(download).chain(state).map(|(_, slice)| slice.digest);
-        let is_rounded = matches!(self, Self::OptimizerState) && download.name.kind == SumKind::Unrounded;
-        let digests = digests.chain(is_rounded.then(|| Digest::hash_parts(&[b"bf16"])));
-        let header = match self {
-            Self::Result => Some(plan_file(&result.layout).map_err(build_argument_error)?.0),
-            Self::OptimizerState => None,
-        };
+        let paired_result = Self::Result.iterate_slices(result).filter(|_| matches!(self, Self::OptimizerState));
+        let digests = paired_result.chain(self.iterate_slices(result)).map(|(_, slice)| slice.digest);
+        let file = self.build_layout(result).map(|layout| plan_file(&layout)).transpose();
+        let header = file.map_err(build_argument_error)?.map(|(header, _)| header);
         Ok(Some(ObjectIdentity { header, data_digest: combine_digests(digests) }))
+    }
+
+    /// Returns `None` for the optimizer state, whose metadata takes calls to the leader.
+    fn build_layout(self, result: &RoundResult) -> Option<Layout> {
+        match self {
+            Self::Result => {
+                let mut layout = Layout::clone(&result.layout);
+                if result.download.name.kind == SumKind::Unrounded {
+                    layout.metadata.insert(RESULT_DTYPE_KEY.into(), ResultDtype::BF16.to_string());
+                }
+                Some(layout)
+            }
+            Self::ModelFiles => result.model.files.as_ref().map(|files| files.build_layout()),
+            Self::OptimizerState => None,
+        }
     }
 }
 
@@ -140,8 +154,8 @@ impl Client {
         Ok(is_hidden)
     }
 
-    /// Writes `result` to `object`, which appears only when whole and verified, and after the object for its optimizer
-    /// state. Returns false if both were there already.
+    /// Writes `result` to `object`, which appears only when whole and verified, and after the objects for its optimizer
+    /// state and the model's files. Returns false if all were there already.
     ///
     /// An object with other content is replaced only with `should_overwrite`.
     pub async fn archive_result(
@@ -166,9 +180,10 @@ impl Client {
     }
 
     async fn write_objects(&self, result: &RoundResult, object: &StoredObject, should_overwrite: bool) -> Result<bool> {
-        let state = object.locate_state().map(|state| (state, Content::OptimizerState));
+        let sidecars = [(Sidecar::OptimizerState, Content::OptimizerState), (Sidecar::ModelFiles, Content::ModelFiles)]
+            .map(|(sidecar, content)| Some((object.locate_sidecar(sidecar)?, content)));
         let mut changes = Vec::new();
-        for (object, content) in [(object.clone(), Content::Result)].into_iter().chain(state) {
+        for (object, content) in [(object.clone(), Content::Result)].into_iter().chain(sidecars.into_iter().flatten()) {
             let expected = content.build_identity(result)?;
             let is_equal = object.compare_content(expected.as_ref()).await?;
             if is_equal == Some(false) && !should_overwrite {
@@ -183,8 +198,8 @@ impl Client {
         if !should_overwrite && !changes.is_empty() {
             object.check_conditional_writes().await?;
         }
-        // No object changes until all parts are stored. Weights never appear before their state, nor lose it first.
-        let (mut uploads, mut completed) = (VecDeque::new(), None);
+        // No object changes until all parts are stored. Weights never appear before their sidecars, nor lose them first.
+        let (mut uploads, mut completed) = (VecDeque::new(), Vec::new());
         let writing = async {
             for (object, content, identity) in changes.iter().rev() {
                 if let Some(identity) = identity {
@@ -193,7 +208,7 @@ impl Client {
             }
             while let Some((object, identity, (id, entity_tags))) = uploads.front() {
                 object.complete_upload(id, entity_tags, identity, should_overwrite).await?;
-                completed = uploads.pop_front();
+                completed.extend(uploads.pop_front());
             }
             Ok(())
         };
@@ -201,12 +216,12 @@ impl Client {
         for (object, _, (id, _)) in &uploads {
             object.abort_upload(id).await;
         }
-        // Another command has stored weights without state, which this round's state would make unusable.
-        if let (Err(Error { code: ErrorCode::Conflict, .. }), Some((state, identity, _))) = (&outcome, completed)
-            && !should_overwrite
-            && state.compare_content(Some(identity)).await? == Some(true)
-        {
-            state.delete_object().await?;
+        // Another command has stored other weights, to which this round's sidecars do not belong.
+        let is_conflict = matches!(outcome, Err(Error { code: ErrorCode::Conflict, .. })) && !should_overwrite;
+        for (sidecar, identity, _) in completed {
+            if is_conflict && sidecar.compare_content(Some(identity)).await? == Some(true) {
+                sidecar.delete_object().await?;
+            }
         }
         outcome?;
         for (object, ..) in changes.iter().filter(|(.., identity)| identity.is_none()) {
@@ -224,17 +239,20 @@ impl Client {
         identity: &ObjectIdentity,
     ) -> Result<(String, Vec<String>)> {
         let mut slices: Vec<Range<u64>> = Vec::new();
-        for (key, _) in content.iterate_slices(&result.download) {
+        let geometry = result.build_geometry_with_files();
+        for (key, _) in content.iterate_slices(result) {
             let start = slices.last().map_or(0, |previous| previous.end);
-            slices.push(start..start + result.geometry.count_sum_bytes(key));
+            slices.push(start..start + geometry.count_sum_bytes(key));
         }
-        let layout: &Layout = match content {
-            Content::Result => &result.layout,
-            Content::OptimizerState => {
-                &build_state_layout(&result.clone().skip_frozen_tensors(), self.count_adam_steps(result.round).await?)
-            }
+        let layout = match content.build_layout(result) {
+            Some(layout) => layout,
+            None => build_state_layout(
+                &result.clone().skip_frozen_tensors(),
+                self.count_adam_steps(result.round).await?,
+                self.get_round(result.round).await?.learning_rate_step_count,
+            ),
         };
-        let parts = plan_parts(layout, &slices).map_err(build_argument_error)?;
+        let parts = plan_parts(&layout, &slices).map_err(build_argument_error)?;
         let upload = Upload {
             client: self,
             object,

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use shardfold_core::digest::Digest;
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 use shardfold_core::sum_name::SumKind;
-use shardfold_core::update_kind::ResultDtype;
 
 use crate::fetch::RoundResult;
 
@@ -21,9 +20,8 @@ pub(super) const VARIABLES: [(SumKind, &str); 4] = [
 pub(super) const RESULT_KEY: &str = "shardfold.result";
 /// The metadata entry with the result of `count_adam_steps`. Release 0.3.0 did not write it.
 pub(super) const STEP_COUNT_KEY: &str = "shardfold.adam_step_count";
-
-/// The metadata entry with the `ResultDtype` in which sites got the result, unless that is F32.
-pub(super) const RESULT_DTYPE_KEY: &str = "shardfold.result_dtype";
+/// The metadata entry with the round's `learning_rate_step_count`, unless that is 0.
+pub(super) const LEARNING_RATE_STEP_KEY: &str = "shardfold.learning_rate_step_count";
 
 /// Identifies the result that the state belongs to, without its frozen tensors.
 #[derive(Serialize, Deserialize)]
@@ -54,7 +52,7 @@ pub(super) fn list_state_tensors(layout: &Layout, kinds: &[SumKind]) -> Vec<Tens
 }
 
 /// `result` has no frozen tensors.
-pub(super) fn build_state_layout(result: &RoundResult, step_count: u64) -> Layout {
+pub(super) fn build_state_layout(result: &RoundResult, step_count: u64, learning_rate_step_count: u64) -> Layout {
     let RoundResult { download, geometry, .. } = result;
     let identity = ResultIdentity {
         digest: combine_digests(geometry.iterate_slices().map(|slice| download.slices[slice.0 as usize].digest)),
@@ -68,8 +66,8 @@ pub(super) fn build_state_layout(result: &RoundResult, step_count: u64) -> Layou
         (STEP_COUNT_KEY.to_owned(), step_count.to_string()),
     ]
     .into();
-    if download.name.kind == SumKind::Unrounded {
-        metadata.insert(RESULT_DTYPE_KEY.to_owned(), ResultDtype::BF16.to_string());
+    if learning_rate_step_count > 0 {
+        metadata.insert(LEARNING_RATE_STEP_KEY.to_owned(), learning_rate_step_count.to_string());
     }
     Layout { tensors: list_state_tensors(&result.layout, &kinds), metadata }
 }

@@ -6,6 +6,7 @@ pub(crate) mod channel;
 mod decoding;
 mod holders;
 mod local;
+mod model_files;
 mod rate;
 mod receiver;
 mod scheduler;
@@ -36,7 +37,10 @@ pub(crate) use self::transfer::get_key;
 use self::transfer::{Destination, PIN_RENEWAL_INTERVAL, Transfer};
 pub(crate) use self::value_digests::{build_base_geometry, has_averaged_lanes, is_widened};
 use crate::client::{Client, expect_response};
-use crate::files::{StagedOutput, bind_targets, check_replaced_tensors, is_flat_output, lock_output};
+use crate::files::{
+    FileMode, FileReport, FileUpdate, StagedOutput, bind_targets, check_replaced_tensors, is_directory_output,
+    is_flat_output, lock_output,
+};
 use crate::model::append_frozen_tensors;
 use crate::parallel::run_blocking;
 use crate::progress::{Phase, Progress};
@@ -55,6 +59,8 @@ pub struct FetchOptions {
     pub is_uncompressed: bool,
     /// The URL of an HTTP cache to try before the operator's, or `none` for no cache. The default is `SHARDFOLD_CACHE`.
     pub cache: Option<String>,
+    /// Applies if the output is a directory.
+    pub file_mode: FileMode,
 }
 
 /// What a fetch has to write.
@@ -79,13 +85,14 @@ pub struct RoundResult {
     pub byte_count: u64,
     pub download: Download,
     pub(crate) reader: ReaderId,
-    model: Model,
+    pub(crate) model: Model,
+    /// Without the slice of the model's files.
     pub(crate) geometry: Arc<Geometry>,
 }
 
 impl RoundResult {
     fn new(download: Download, reader: ReaderId, model: Model, has_frozen: bool) -> Self {
-        let fetched = Model { frozen: model.frozen.clone().filter(|_| has_frozen), ..model.clone() }
+        let fetched = Model { frozen: model.frozen.clone().filter(|_| has_frozen), files: None, ..model.clone() }
             .apply_result_dtypes(download.kind);
         let geometry = Arc::new(fetched.build_full_geometry(download.kind).round_result(download.rounding.as_ref()));
         let layout = fetched.build_full_layout();
@@ -96,9 +103,23 @@ impl RoundResult {
     /// Identifies the frozen tensors and their values. It also depends on their slices, but not on the other tensors'.
     pub fn compute_frozen_digest(&self) -> Digest {
         let layout_id = self.model.frozen.as_ref().map(|frozen| frozen.layout.compute_id()).unwrap_or_default();
-        let slices = self.download.slices.iter().skip(self.model.vector.slice_count as usize);
+        let slices =
+            self.download.slices[..self.count_tensor_slices()].iter().skip(self.model.vector.slice_count as usize);
         let slice_digests: Vec<u8> = slices.flat_map(|slice| slice.digest.0).collect();
         Digest::hash_parts(&[&layout_id.0, &slice_digests])
+    }
+
+    /// Counts the slices of the manifest that precede the model's files.
+    pub(crate) fn count_tensor_slices(&self) -> usize {
+        self.download.slices.len() - usize::from(self.has_files())
+    }
+
+    pub(crate) fn build_geometry_with_files(&self) -> Geometry {
+        self.model.build_full_geometry(self.download.kind).round_result(self.download.rounding.as_ref())
+    }
+
+    pub fn has_files(&self) -> bool {
+        self.model.files.is_some()
     }
 
     /// Leaves the model's frozen tensors out of the download.
@@ -189,7 +210,8 @@ impl Client {
         let model = self.select_model(download.name.round).get_model().await?;
         let result = RoundResult::new(download, reader, model, true);
         let Download { layout_id, ref slices, .. } = result.download;
-        if layout_id != result.model.vector.layout_id || slices.len() != result.geometry.slice_count as usize {
+        let slice_count = result.model.vector.slice_count + result.model.count_frozen_slices();
+        if layout_id != result.model.vector.layout_id || slices.len() != slice_count as usize {
             let message = format!("the manifest of round {} does not match its model", result.round);
             return Err(Error::new(ErrorCode::LayoutMismatch, message));
         }
@@ -236,9 +258,15 @@ impl Client {
     }
 
     /// Writes `result` in the format that the name of `output` selects. It appears only when whole, verified and synced.
+    /// A directory also gets the model's files.
     ///
     /// After a cancellation, a kill or an `Unavailable` error, the same call resumes from a hidden staging directory.
-    pub async fn fetch_to_path(&self, result: &RoundResult, output: &Path, options: &FetchOptions) -> Result<()> {
+    pub async fn fetch_to_path(
+        &self,
+        result: &RoundResult,
+        output: &Path,
+        options: &FetchOptions,
+    ) -> Result<FileReport> {
         self.select_model(result.round).check_reference(options.reference.as_ref()).await?;
         let slices = &result.download.slices[..result.geometry.slice_count as usize];
         let slice_digests: Vec<&[u8]> = slices.iter().map(|slice| &slice.digest.0[..]).collect();
@@ -256,12 +284,16 @@ impl Client {
             move || check_replaced_tensors(&path, &layout, skipped.as_ref().map(|frozen| &*frozen.layout))
         };
         run_blocking(check_tensors.clone()).await?;
-        let open_output = move || {
-            let mut staged = StagedOutput::open(&path, &layout, round, content_id)?;
-            staged.output_lock = Some(output_lock);
-            Ok(staged)
+        let model_files = match is_directory_output(output) {
+            true => self.prepare_files(result, output, options).await?,
+            false => FileUpdate::default(),
         };
-        let staged = Arc::new(run_blocking(open_output).await?);
+        let open_output = move || {
+            let mut staged = StagedOutput::open(&path, &layout, round, content_id, &model_files)?;
+            staged.output_lock = Some(output_lock);
+            Ok((Arc::new(staged), model_files))
+        };
+        let (staged, model_files) = run_blocking(open_output).await?;
         let writing = async {
             let plan = self.plan_fetch(result, options, Some(output)).await?;
             let path = output.to_owned();
@@ -285,11 +317,14 @@ impl Client {
         let is_written = writing.await;
         let cancellation = tokio_util::sync::CancellationToken::new();
         let _cancel_on_drop = cancellation.clone().drop_guard();
-        run_blocking(move || {
+        let report = run_blocking(move || {
             let is_current = is_written == Ok(false);
             // The caller may have saved other tensors during the download.
-            let commit_output = || check_tensors().and_then(|()| staged.commit(&cancellation));
-            let outcome = is_written.and_then(|is_written| if is_written { commit_output() } else { Ok(()) });
+            let commit_output = || check_tensors().and_then(|()| staged.commit(&model_files, &cancellation));
+            let outcome =
+                is_written.and_then(
+                    |is_written| if is_written { commit_output() } else { staged.write_model_files(&model_files) },
+                );
             if is_current || outcome.as_ref().is_err_and(|error| !error.code.is_retryable()) {
                 staged.discard();
             }
@@ -298,7 +333,7 @@ impl Client {
         .await?;
         self.record_fetch(result.round, result.byte_count, output).await;
         options.progress.set_phase(Phase::Finished);
-        Ok(())
+        Ok(report)
     }
 
     /// Writes `result` to `sink`, whose content is valid only after the call succeeds.

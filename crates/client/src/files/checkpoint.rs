@@ -108,6 +108,8 @@ pub(super) struct CheckpointDirectory {
     path: PathBuf,
     file_names: BTreeSet<String>,
     checkpoints: Vec<Checkpoint>,
+    /// Stands for the directory's `config.json`.
+    incoming_config: Option<serde_json::Value>,
 }
 
 impl CheckpointDirectory {
@@ -121,8 +123,17 @@ impl CheckpointDirectory {
         Ok(directory)
     }
 
+    pub fn replace_config(self, bytes: Option<&[u8]>) -> Self {
+        Self { incoming_config: bytes.map(|bytes| parse_config(&String::from_utf8_lossy(bytes))), ..self }
+    }
+
+    fn load_config(&self) -> serde_json::Value {
+        self.incoming_config.clone().unwrap_or_else(|| read_config(&self.path))
+    }
+
     fn read_entries(path: &Path) -> io::Result<Self> {
-        let mut directory = Self { path: path.into(), file_names: BTreeSet::new(), checkpoints: Vec::new() };
+        let mut directory =
+            Self { path: path.into(), file_names: BTreeSet::new(), checkpoints: Vec::new(), incoming_config: None };
         if path.is_dir() {
             let names = path.read_dir()?.map(|entry| Ok(entry?.file_name().to_string_lossy().into()));
             directory.file_names = names.collect::<io::Result<_>>()?;
@@ -254,7 +265,7 @@ impl CheckpointDirectory {
             }
         };
         let (OutputNames::Single(entry_name) | OutputNames::Sharded { index_name: entry_name, .. }) = &names;
-        if let Some(name) = read_config(&self.path)["transformers_weights"].as_str()
+        if let Some(name) = self.load_config()["transformers_weights"].as_str()
             && self.path.join(name) != self.path.join(entry_name)
             && stem != PEFT_STEM
         {
@@ -352,7 +363,7 @@ impl CheckpointDirectory {
 
     /// Returns whether `config.json` makes transformers load `checkpoint`.
     fn is_configured(&self, checkpoint: &Checkpoint) -> bool {
-        let configured_path = read_config(&self.path)["transformers_weights"].as_str().map(|name| self.path.join(name));
+        let configured_path = self.load_config()["transformers_weights"].as_str().map(|name| self.path.join(name));
         configured_path == checkpoint.get_entry_name().map(|name| self.path.join(name))
     }
 
@@ -370,7 +381,7 @@ impl CheckpointDirectory {
     fn infer_stem(&self, is_adapter: bool) -> &'static str {
         if is_adapter || self.file_names.contains(PEFT_CONFIG_NAME) {
             PEFT_STEM
-        } else if read_config(&self.path).get("_diffusers_version").is_some() {
+        } else if self.load_config().get("_diffusers_version").is_some() {
             DIFFUSERS_STEM
         } else {
             TRANSFORMERS_STEM
@@ -413,10 +424,13 @@ impl CheckpointDirectory {
 
 /// Returns null without a valid `config.json` in `directory`.
 pub(super) fn read_config(directory: &Path) -> serde_json::Value {
-    let text = std::fs::read_to_string(directory.join("config.json")).unwrap_or_default();
+    parse_config(&std::fs::read_to_string(directory.join("config.json")).unwrap_or_default())
+}
+
+fn parse_config(text: &str) -> serde_json::Value {
     // Python writes these words for floats that are not finite.
     let parse_python_json = |_| serde_json::from_str(&text.replace("Infinity", "0").replace("NaN", "0"));
-    serde_json::from_str(&text).or_else(parse_python_json).unwrap_or_default()
+    serde_json::from_str(text).or_else(parse_python_json).unwrap_or_default()
 }
 
 /// Returns the names of the tensors in a file that `fetch` may replace, or `None` if it has no safetensors header.

@@ -7,9 +7,11 @@ mod direct;
 mod experts;
 mod extents;
 pub mod formats;
+mod model_files;
 mod npz;
 mod output;
 mod output_locks;
+mod permissions;
 mod rank_files;
 pub(crate) mod region;
 mod replacement;
@@ -29,6 +31,9 @@ use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 
 pub(crate) use self::binding::iterate_tied_names;
 pub(crate) use self::experts::find_stored_parts;
+pub(crate) use self::model_files::{FileContents, FileUpdate};
+pub use self::model_files::{FileMode, FileReport};
+pub(crate) use self::output::is_directory_output;
 pub(crate) use self::output_locks::lock_output;
 pub(crate) use self::replacement::check_replaced_tensors;
 pub(crate) use self::staging::StagedOutput;
@@ -37,6 +42,10 @@ pub use self::tensor_set::TensorSet;
 
 /// The name of the one tensor of a `.npy` or `.f32` vector.
 pub const FLAT_TENSOR_NAME: &str = "vector";
+
+/// The metadata entry of an archived result with the `ResultDtype` in which sites got it, unless that is F32. It describes
+/// one round, so it is no part of a model.
+pub(crate) const RESULT_DTYPE_KEY: &str = "shardfold.result_dtype";
 
 /// Reads the layout of the model at `path`. Tensors whose names match one of `copy_globs` are copied, not averaged.
 /// The rank files of `torch.distributed.checkpoint` need `rank_count`.
@@ -83,6 +92,10 @@ pub fn build_flat_layout(element_count: u64) -> Layout {
 /// Returns an `InvalidFile` error that names `path`.
 fn build_file_error(path: &Path, cause: impl Display) -> Error {
     Error::new(ErrorCode::InvalidFile, format!("{}: {cause}", path.display()))
+}
+
+pub(crate) fn build_write_error(path: &Path, error: std::io::Error) -> Error {
+    build_file_error(path, format!("cannot write the output: {error}"))
 }
 
 /// Joins the first few `items` and counts the rest.

@@ -38,13 +38,22 @@ pub(super) struct OutputPlan {
     pub extents: ExtentMap,
 }
 
+fn has_trailing_slash(path: &Path) -> bool {
+    path.as_os_str().as_encoded_bytes().ends_with(b"/")
+}
+
+/// Returns whether a fetch that accepts `path` writes it as a checkpoint directory.
+pub(crate) fn is_directory_output(path: &Path) -> bool {
+    has_trailing_slash(path) || !matches!(get_extension(path).as_str(), "safetensors" | "npy" | "f32")
+}
+
 impl OutputPlan {
     /// Chooses the format by the extension of `path`, and the file names in a directory by what it holds.
-    pub fn new(path: &Path, layout: &Layout, round: RoundId) -> Result<Self> {
+    /// `incoming_config` is about to become its `config.json`.
+    pub fn new(path: &Path, layout: &Layout, round: RoundId, incoming_config: Option<&[u8]>) -> Result<Self> {
         let mut plan = Self::default();
         let extension = get_extension(path);
-        let has_trailing_slash = path.as_os_str().as_encoded_bytes().ends_with(b"/");
-        let is_file_name = !has_trailing_slash && matches!(extension.as_str(), "safetensors" | "npy" | "f32");
+        let (has_trailing_slash, is_file_name) = (has_trailing_slash(path), !is_directory_output(path));
         let fused_layout = select_fused_layout(path, layout)?;
         let written = fused_layout.as_ref().unwrap_or(layout);
         let planned = if path.as_os_str() == "-" {
@@ -64,7 +73,8 @@ impl OutputPlan {
         } else if path.exists() && !path.is_dir() {
             Err("it is not a directory, and its name does not end in .safetensors, .npy or .f32".into())
         } else {
-            let (stem, names) = CheckpointDirectory::scan(path)?.select_output(layout)?;
+            let (stem, names) =
+                CheckpointDirectory::scan(path)?.replace_config(incoming_config).select_output(layout)?;
             plan.checkpoint_stem = Some(stem.clone());
             match names {
                 OutputNames::Single(name) => plan.add_safetensors(name, &written.tensors, written),

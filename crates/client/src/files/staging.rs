@@ -10,21 +10,23 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 use shardfold_config::sync_directory;
 use shardfold_core::digest::Digest;
-use shardfold_core::error::{Error, Result};
+use shardfold_core::error::Result;
 use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::Layout;
 use tokio_util::sync::CancellationToken;
 
-use super::build_file_error;
 use super::checkpoint::CheckpointDirectory;
 use super::direct::DirectFile;
+use super::model_files::{FileReport, FileUpdate};
 use super::output::{OutputPlan, PlannedFile};
+use super::permissions::copy_permissions;
+use super::{build_file_error, build_write_error};
 use crate::parallel::build_cancelled_error;
 use crate::source::{RangeSink, RangeSource};
 
@@ -49,9 +51,16 @@ pub(crate) struct StagedOutput {
 }
 
 impl StagedOutput {
-    /// Creates the staging files for `path`, or reopens them if they are for the same `content_id`.
-    pub fn open(path: &Path, layout: &Layout, round: RoundId, content_id: Digest) -> Result<Self> {
-        let plan = OutputPlan::new(path, layout, round)?;
+    /// Creates the staging files for `path`, or reopens them if they are for the same `content_id`. A `config.json` in
+    /// `model_files` counts for the names of the files.
+    pub fn open(
+        path: &Path,
+        layout: &Layout,
+        round: RoundId,
+        content_id: Digest,
+        model_files: &FileUpdate,
+    ) -> Result<Self> {
+        let plan = OutputPlan::new(path, layout, round, model_files.find_incoming_bytes(path, "config.json"))?;
         let mut output = Self::lock_staging_directory(path, plan).map_err(|error| build_write_error(path, error))?;
         if let Err(error) = output.open_files(round, content_id) {
             output.discard();
@@ -81,7 +90,7 @@ impl StagedOutput {
 
     /// Fails, without creating anything, if `open` would refuse the name of `path` or cannot write to its directory.
     pub fn check_path(path: &Path, layout: &Layout) -> Result<()> {
-        OutputPlan::new(path, layout, RoundId::default())?;
+        OutputPlan::new(path, layout, RoundId::default(), None)?;
         let check_access = || -> io::Result<()> {
             // The empty file name leaves a trailing slash, which only a directory matches.
             let directory = locate_staging_directory(&std::path::absolute(path)?).with_file_name("");
@@ -173,14 +182,24 @@ impl StagedOutput {
     }
 
     /// Syncs the output and renames it into position. After a `cancellation` during the sync, it stays staged.
-    pub fn commit(&self, cancellation: &CancellationToken) -> Result<()> {
+    pub fn commit(&self, model_files: &FileUpdate, cancellation: &CancellationToken) -> Result<FileReport> {
         self.files.iter().try_for_each(DirectFile::finish).map_err(|error| build_write_error(&self.path, error))?;
         if cancellation.is_cancelled() {
             return Err(build_cancelled_error());
         }
+        if !self.data_directory.exists() {
+            return Err(build_write_error(&self.path, io::Error::other("another fetch has removed its staged files")));
+        }
+        let report = self.write_model_files(model_files)?;
         self.move_into_position().map_err(|error| build_write_error(&self.path, error))?;
         self.discard();
-        Ok(())
+        Ok(report)
+    }
+
+    /// A new directory gets them with its rename.
+    pub fn write_model_files(&self, model_files: &FileUpdate) -> Result<FileReport> {
+        let directory = if self.path.is_dir() { &self.path } else { &self.data_directory };
+        model_files.write_files(directory).map_err(|error| build_write_error(&self.path, error))
     }
 
     /// Removes the staging directory, unless it holds the data of a later process.
@@ -196,9 +215,6 @@ impl StagedOutput {
     }
 
     fn move_into_position(&self) -> io::Result<()> {
-        if !self.data_directory.exists() {
-            return Err(io::Error::other("another fetch has removed its staged files"));
-        }
         match &self.plan.checkpoint_stem {
             None => {
                 let staged_path = self.data_directory.join(&self.plan.files[0].name);
@@ -294,26 +310,8 @@ fn open_progress_file(directory: &Path, may_create: bool) -> io::Result<File> {
     options.open(directory.join(PROGRESS_NAME))
 }
 
-fn build_write_error(path: &Path, error: io::Error) -> Error {
-    build_file_error(path, format!("cannot write the output: {error}"))
-}
-
 fn generate_data_name() -> String {
     format!("{DATA_NAME}-{:016x}", rand::random::<u64>())
-}
-
-/// Gives `new_path` the owner, group and mode of `old_path`, if that exists.
-fn copy_permissions(old_path: &Path, new_path: &Path) -> io::Result<()> {
-    let Ok(old) = old_path.metadata() else { return Ok(()) };
-    let (new, mut mode) = (new_path.metadata()?, old.mode() & 0o777);
-    let change_owner = |user| std::os::unix::fs::chown(new_path, user, Some(old.gid()));
-    // Only root can keep the owner, and only a member the group. Another group gets no more access than everyone had.
-    if (old.uid(), old.gid()) != (new.uid(), new.gid())
-        && change_owner(Some(old.uid())).or_else(|_| change_owner(None)).is_err()
-    {
-        mode &= 0o707 | (mode << 3);
-    }
-    if new.mode() & 0o777 == mode { Ok(()) } else { fs::set_permissions(new_path, PermissionsExt::from_mode(mode)) }
 }
 
 /// Some Lustre, NFS, SMB and FUSE mounts refuse `flock` with one of these errors.

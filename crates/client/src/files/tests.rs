@@ -57,11 +57,11 @@ fn read_update(path: &Path, layout: &Layout) -> Result<Vec<u8>> {
 }
 
 fn write_output(path: &Path, layout: &Layout, bytes: &[u8]) -> Result<()> {
-    let output = StagedOutput::open(path, layout, RoundId(7), Digest::hash_parts(&[bytes]))?;
+    let output = StagedOutput::open(path, layout, RoundId(7), Digest::hash_parts(&[bytes]), &FileUpdate::default())?;
     for (index, chunk) in bytes.chunks(50_001).enumerate().rev() {
         output.write_range(index as u64 * 50_001, chunk)?;
     }
-    output.commit(&CancellationToken::new())
+    output.commit(&FileUpdate::default(), &CancellationToken::new()).map(drop)
 }
 
 fn list_names(directory: &Path) -> Vec<String> {
@@ -344,7 +344,7 @@ fn keep_the_mode_of_replaced_files() {
 fn resume_only_the_same_content_and_in_one_process() {
     let directory = tempfile::tempdir().unwrap();
     let (path, layout) = (directory.path().join("output.npy"), build_flat_layout(100));
-    let open = |content| StagedOutput::open(&path, &layout, RoundId(7), Digest([content; 32]));
+    let open = |content| StagedOutput::open(&path, &layout, RoundId(7), Digest([content; 32]), &FileUpdate::default());
     let first = open(1).unwrap();
     first.write_range(8, b"kept").unwrap();
     first.record_slice(SliceIndex(3)).unwrap();
@@ -388,9 +388,11 @@ fn keep_the_old_output_after_a_cancellation_during_the_sync() {
     let directory = tempfile::tempdir().unwrap();
     let (path, cancellation) = (directory.path().join("output.f32"), CancellationToken::new());
     std::fs::write(&path, [1; 8]).unwrap();
-    let output = StagedOutput::open(&path, &build_flat_layout(2), RoundId(7), Digest::default()).unwrap();
+    let output =
+        StagedOutput::open(&path, &build_flat_layout(2), RoundId(7), Digest::default(), &FileUpdate::default())
+            .unwrap();
     output.write_range(0, &[2; 8]).unwrap();
     cancellation.cancel();
-    assert!(output.commit(&cancellation).unwrap_err().code.is_retryable());
+    assert!(output.commit(&FileUpdate::default(), &cancellation).unwrap_err().code.is_retryable());
     assert_eq!(std::fs::read(&path).unwrap(), [1; 8]);
 }

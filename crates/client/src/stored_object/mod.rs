@@ -79,9 +79,22 @@ fn sign_action<'a>(mut action: impl S3Action<'a>, headers: &[(&str, &str)]) -> S
     action.sign(SIGNATURE_LIFETIME).into()
 }
 
-/// Returns the path or key of the state that belongs to the safetensors file `name`.
-pub(crate) fn build_state_name(name: &str) -> Option<String> {
-    Some(format!("{}.optimizer.safetensors", name.strip_suffix(".safetensors")?))
+/// A safetensors file that an archive has beside a result.
+#[derive(Clone, Copy)]
+pub enum Sidecar {
+    OptimizerState,
+    ModelFiles,
+}
+
+impl Sidecar {
+    /// Returns its path or key for the safetensors file `name`.
+    pub(crate) fn build_name(self, name: &str) -> Option<String> {
+        let infix = match self {
+            Self::OptimizerState => "optimizer",
+            Self::ModelFiles => "files",
+        };
+        Some(format!("{}.{infix}.safetensors", name.strip_suffix(".safetensors")?))
+    }
 }
 
 pub(crate) fn build_argument_error(message: impl Into<String>) -> Error {
@@ -127,9 +140,9 @@ impl StoredObject {
         }
     }
 
-    /// Returns the object for the optimizer state of this safetensors object.
-    pub fn locate_state(&self) -> Option<Self> {
-        Some(Self { key: build_state_name(&self.key)?, ..self.clone() })
+    /// Returns the object for the `sidecar` of this safetensors object.
+    pub fn locate_sidecar(&self, sidecar: Sidecar) -> Option<Self> {
+        Some(Self { key: sidecar.build_name(&self.key)?, ..self.clone() })
     }
 
     pub fn is_file(&self) -> bool {

@@ -1,10 +1,12 @@
 //! Publishing a file as a round, which can also change the model.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
 use shardfold_core::ids::RoundId;
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
@@ -12,17 +14,19 @@ use shardfold_core::model::{FrozenTensors, MAX_SLICE_COUNT, Model, ModelName, ch
 use shardfold_core::protocol::control::{Request, RoundChange};
 use shardfold_core::protocol::view::{Download, NodeState, NodeStatus};
 use shardfold_core::settings::NodeRole;
+use shardfold_core::update_kind::ResultDtype;
 
 use super::metadata::{check_metadata, has_metadata_header};
 use super::prepare::ScanOptions;
 use super::{Receipt, SubmitOptions};
-use crate::archive::{open_state, prepare_import};
+use crate::archive::{ArchiveImport, open_sidecar};
 use crate::client::Client;
 use crate::fetch::LocalCopy;
-use crate::files::{TensorSet, check_latest_save};
+use crate::files::{FileContents, TensorSet, check_latest_save};
 use crate::model::{bind_published_tensors, build_update_layout, open_tensors};
 use crate::parallel::run_blocking;
 use crate::source::{RangeSource, Update};
+use crate::stored_object::Sidecar;
 use crate::widening::has_rounded_dtypes;
 
 /// The metadata of the frozen layout, which no output repeats, has this value for each name that `--copy` has matched.
@@ -50,6 +54,30 @@ pub struct ModelChange {
     /// Entries to add to the metadata of the model.
     #[serde(default)]
     pub metadata: BTreeMap<String, String>,
+    /// Replaces the model's files by these files, and by the libraries' files in these directories. `None` takes those
+    /// beside an archived file, or else keeps the model's.
+    #[serde(default)]
+    pub file_paths: Option<Vec<PathBuf>>,
+}
+
+enum FileChange {
+    Keep,
+    Remove,
+    Replace(FileContents),
+}
+
+impl FileChange {
+    async fn read_files(update: &Update, paths: Option<Vec<PathBuf>>) -> Result<Self> {
+        let contents = match paths {
+            Some(paths) if paths.is_empty() => return Ok(Self::Remove),
+            Some(paths) => run_blocking(move || FileContents::read_paths(&paths)).await?,
+            None => match open_sidecar(update, Sidecar::ModelFiles).await? {
+                Some(tensors) => run_blocking(move || FileContents::read_tensors(tensors)).await?,
+                None => return Ok(Self::Keep),
+            },
+        };
+        Ok(Self::Replace(contents))
+    }
 }
 
 struct Publication {
@@ -57,6 +85,8 @@ struct Publication {
     kind: RoundKind,
     /// The model that the round introduces.
     new_model: Option<Model>,
+    /// What sites got of an archived result.
+    result_dtype: ResultDtype,
 }
 
 impl Client {
@@ -76,24 +106,31 @@ impl Client {
             let path = path.clone();
             run_blocking(move || check_latest_save(&path)).await?;
         }
-        let state = if change.should_skip_optimizer_state { None } else { open_state(&update).await? };
+        let state = if change.should_skip_optimizer_state {
+            None
+        } else {
+            open_sidecar(&update, Sidecar::OptimizerState).await?
+        };
+        let files = FileChange::read_files(&update, change.file_paths.take()).await?;
+        if matches!(files, FileChange::Replace(_)) {
+            self.call(Request::CheckFeatureVersion(FeatureVersion::V7)).await?;
+        }
         let (name, current) = self.get_named_model().await?;
-        let Publication { source, kind, new_model } = match update {
-            Update::Source(source) => Publication { source, kind: RoundKind::Publish, new_model: None },
+        let Publication { source, kind, new_model, result_dtype } = match update {
+            Update::Source(source) => {
+                Publication { source, kind: RoundKind::Publish, new_model: None, result_dtype: ResultDtype::F32 }
+            }
             update => {
                 change.should_ignore_metadata |= !has_metadata_header(&update);
-                self.bind_publication(open_tensors(update).await?, change, &current).await?
+                self.bind_publication(open_tensors(update).await?, change, files, &current).await?
             }
         };
         let (geometry, layout_id) = match &new_model {
             Some(model) => (model.build_full_geometry(kind), model.vector.layout_id),
             None => (Geometry::new(&current.vector, kind), current.vector.layout_id),
         };
-        let mut import = None;
-        if let Some(state) = state {
-            let model = new_model.as_ref().unwrap_or(&current);
-            import = Some(prepare_import(self, state, model, &geometry, source.clone()).await?);
-        }
+        let model = new_model.as_ref().unwrap_or(&current);
+        let import = ArchiveImport::prepare(self, state, result_dtype, model, &geometry, source.clone()).await?;
         let new_layout = new_model.as_ref().map(|model| model.layout.clone());
         let scan_options = ScanOptions { weight: 1, new_layout, comparison: None };
         let prepared = self.prepare_geometry(source, geometry, layout_id, scan_options, &options.progress).await?;
@@ -103,6 +140,7 @@ impl Client {
             request_id,
             model,
             is_f32,
+            may_remove_files: true,
         });
         let round = self.call_for_round(request).await?.round;
         let submitting = async {
@@ -119,7 +157,11 @@ impl Client {
             tracing::warn!("cannot abort round {round} after its publish failed: {error}");
         }
         let (receipt, Some(import)) = (result.clone()?, import) else { return result };
-        Ok(Receipt { round: import.commit_round(self, receipt.round).await?, has_optimizer_state: true, ..receipt })
+        Ok(Receipt {
+            round: import.commit_round(self, receipt.round).await?,
+            has_optimizer_state: import.has_state(),
+            ..receipt
+        })
     }
 
     /// Extends the `error` of matching `update` to the model if it has the dtypes of a result, which a publish accepts.
@@ -146,7 +188,7 @@ impl Client {
         Err(Error::new(ErrorCode::Conflict, message))
     }
 
-    /// Keeps an optimizer from continuing `round`, whose state only the next round has.
+    /// Keeps an optimizer from continuing `round`, whose state or rounding only the next round has.
     async fn announce_optimizer_state(&self, round: RoundId) -> Result<()> {
         match self.change_round(round, RoundChange::MarkStateMissing).await {
             Err(error) if error.code != ErrorCode::UpgradeRequired => Err(error),
@@ -159,6 +201,7 @@ impl Client {
         &self,
         mut tensors: TensorSet,
         change: ModelChange,
+        files: FileChange,
         current: &Model,
     ) -> Result<Publication> {
         if let Some(count) = change.slice_count.filter(|count| !(1..=MAX_SLICE_COUNT).contains(count)) {
@@ -188,6 +231,21 @@ impl Client {
             let vector = VectorSpec::new(&model.layout, slice_count, 0, is_output_f32);
             model.vector = Arc::new(VectorSpec { block_lane_count, ..vector });
         }
+        let mut contents = None;
+        match files {
+            FileChange::Keep => {}
+            FileChange::Remove => model.files = None,
+            FileChange::Replace(given) => model.files = Some(contents.insert(given).files.clone()),
+        }
+        if self.gather_rank_values(model.files.clone()).await?.iter().any(|files| *files != model.files) {
+            return Err(Error::new(ErrorCode::InvalidFile, "the ranks have different contents in the given files"));
+        }
+        let mut is_new_model = change.slice_count.is_some() || model != *current;
+        if !is_new_model && contents.is_some() {
+            // Equal files replace a stored copy that is lost.
+            is_new_model = self.share_first_value(self.fetch_stored_manifest(&model).await?.is_none()).await?;
+        }
+        let result_dtype = ArchiveImport::read_result_dtype(&tensors)?;
         let (given, origin) = (tensors.describe_tensors(), tensors.origin.clone());
         let has_frozen = build_update_layout(&given, &model).tensors.len() > model.layout.tensors.len();
         let kind = choose_round_kind(&given, &model);
@@ -195,9 +253,10 @@ impl Client {
         if is_new_layout && model.vector.is_output_f32 {
             tensors.convert_floats(&published.build_full_layout());
         }
-        let binding = bind_published_tensors(tensors, &published, has_frozen || slice_count.is_some()).await;
+        let binding =
+            bind_published_tensors(tensors, &published, has_frozen || slice_count.is_some() || is_new_model).await;
         let given_dtypes = given.tensors.iter().map(|tensor| (&*tensor.name, &*tensor.dtype));
-        let source = binding.map_err(|error| match error.code {
+        let mut source = binding.map_err(|error| match error.code {
             ErrorCode::LayoutMismatch if has_rounded_dtypes(&model.layout, given_dtypes) => {
                 let advice = "To publish a result of --result-dtype bf16, fetch it with --dtype f32. To change the \
                               model, pass --new-layout";
@@ -211,10 +270,35 @@ impl Client {
         if !is_new_layout && !change.should_ignore_metadata {
             check_metadata(&origin, &given, &model)?;
         }
-        let is_changed = change.slice_count.is_some()
-            || model != *current
-            || has_frozen && !self.has_stored_frozen_tensors(&model, kind, source.clone()).await?;
-        Ok(Publication { source, kind, new_model: is_changed.then_some(model) })
+        let is_changed =
+            is_new_model || has_frozen && !self.has_stored_frozen_tensors(&model, kind, source.clone()).await?;
+        if is_changed && model.files.is_some() {
+            let contents = match contents {
+                Some(contents) => contents,
+                None => self.read_current_files(current).await?,
+            };
+            source = contents.append_to(source, model.build_full_geometry(kind).count_input_tensor_bytes());
+        }
+        Ok(Publication { source, kind, new_model: is_changed.then_some(model), result_dtype })
+    }
+
+    /// A changed model stores its files again.
+    async fn read_current_files(&self, current: &Model) -> Result<FileContents> {
+        let contents = self.read_stored_files(current.origin).await.and_then(|contents| {
+            let contents = contents.filter(|contents| Some(&contents.files) == current.files.as_ref());
+            contents.ok_or_else(|| Error::new(ErrorCode::Conflict, format!("round {} has other files", current.origin)))
+        });
+        contents.map_err(|error| {
+            Error::new(error.code, format!("cannot keep the model's files, so pass --files or --no-files: {error}"))
+        })
+    }
+
+    /// Returns the manifest of the origin of `model`, unless that is lost or a slice of it is unreadable.
+    async fn fetch_stored_manifest(&self, model: &Model) -> Result<Option<Download>> {
+        match self.fetch_readable_manifest(model.origin).await {
+            Err(error) if !error.code.is_retryable() => Ok(None),
+            result => result,
+        }
     }
 
     /// Returns whether the cluster holds the frozen tensors of `model` with the values that `source` has.
@@ -224,16 +308,15 @@ impl Client {
         kind: RoundKind,
         source: Arc<dyn RangeSource>,
     ) -> Result<bool> {
-        let geometry = Arc::new(model.build_full_geometry(kind));
+        let geometry = Arc::new(Model { files: None, ..model.clone() }.build_full_geometry(kind));
         let own_slices: Vec<_> = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
         let frozen_slices = &own_slices[own_slices.partition_point(|slice| slice.0 < model.vector.slice_count)..];
-        let is_stored = match self.fetch_readable_manifest(model.origin).await {
-            Ok(Some(download)) => {
+        let is_stored = match self.fetch_stored_manifest(model).await? {
+            Some(download) => {
                 let copy = LocalCopy { source, geometry: &geometry, download: &download };
                 copy.find_current_slices(frozen_slices).await? == frozen_slices
             }
-            Err(error) if error.code.is_retryable() => return Err(error),
-            _ => false,
+            None => false,
         };
         Ok(!self.gather_slice_values(vec![is_stored; own_slices.len()]).await?.contains(&false))
     }

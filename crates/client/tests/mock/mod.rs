@@ -155,6 +155,7 @@ impl MockCluster {
             Request::GetModel { with_layout, .. } => Response::Model {
                 name: Default::default(),
                 frozen: None,
+                files: None,
                 retired_ca_count: 0,
                 vector: self.vector.clone(),
                 layout: with_layout.then(|| self.layout.clone()),

@@ -73,6 +73,7 @@ pub fn build_start_response(state: &ClusterState) -> Result<Response> {
         vector,
         layout: None,
         frozen: None,
+        files: None,
         retired_ca_count: state.get_trusted_cas().first_index,
     })
 }

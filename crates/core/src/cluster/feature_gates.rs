@@ -30,7 +30,12 @@ impl Command {
             Self::OpenRound { options, .. } | Self::SetSchedule(Some(Schedule { options, .. })) => {
                 options.get_feature_version()
             }
-            Self::OpenStateImport { result_dtype, .. } if !result_dtype.is_f32() => FeatureVersion::V7,
+            Self::OpenStateImport { result_dtype, imported_state, .. }
+                if !result_dtype.is_f32() || imported_state.iter().any(|sum| sum.learning_rate_step_count > 0) =>
+            {
+                FeatureVersion::V7
+            }
+            Self::ChangeModel { model, .. } if model.files.is_some() => FeatureVersion::V7,
             Self::ConfirmRemoval { .. } => FeatureVersion::V5,
             Self::SetContentProof { .. } | Self::RepairModels(_) => FeatureVersion::V6,
             Self::ChangeAccess { change: AccessChange::AddOperator { role, .. }, .. } if !role.is_admin() => {

@@ -379,7 +379,7 @@ impl ClusterState {
             RoundChange::Delete if self.is_step_base(id) => return build_conflict("is the base of the running round"),
             RoundChange::Delete if round.is_pinned => return build_conflict("is pinned; unpin it first"),
             RoundChange::Delete if self.has_needed_frozen_tensors(id) => {
-                return build_conflict("has the frozen tensors of the current model or of a kept round");
+                return build_conflict("has the frozen tensors or files of the current model or of a kept round");
             }
             RoundChange::Pin if round.state == RoundState::Aborted => return Err(round.build_abort_error()),
             RoundChange::Pin if round.is_deleted => {

@@ -395,6 +395,12 @@ impl ClusterState {
         self.settings = genesis.settings;
         // The genesis is stored as a snapshot, so no other release applies it.
         (self.feature_version, self.actions.pages.is_complete) = (FeatureVersion::V7, true);
-        self.model = Some(Model { layout: genesis.layout, vector: genesis.vector, origin: RoundId(0), frozen: None });
+        self.model = Some(Model {
+            layout: genesis.layout,
+            vector: genesis.vector,
+            origin: RoundId(0),
+            frozen: None,
+            files: None,
+        });
     }
 }

@@ -80,7 +80,7 @@ impl ClusterState {
     /// Returns how many slices the result of round `id` has under the model `name`.
     pub(super) fn count_slices(&self, id: RoundId, name: ModelName) -> usize {
         let model = self.get_definition(name);
-        let frozen_count = model.frozen.as_ref().filter(|_| id == name.origin).map_or(0, |frozen| frozen.slice_count);
+        let frozen_count = if id == name.origin { model.count_frozen_slices() } else { 0 };
         (model.vector.slice_count + frozen_count) as usize
     }
 

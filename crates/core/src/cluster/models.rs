@@ -56,10 +56,10 @@ impl Models {
         Some(Model { origin: name.origin, ..self.definitions.get(&name.definition)?.clone() })
     }
 
-    /// Returns the model whose frozen tensors the round `id` stores. The one that the cluster was created with has none.
+    /// Returns the model whose frozen tensors or files the round `id` stores. The one that the cluster was created with has none.
     pub(super) fn find_frozen_model(&self, id: RoundId) -> Option<ModelName> {
         let name = self.find_name(id);
-        (name.origin == id && self.definitions.get(&name.definition)?.frozen.is_some()).then_some(name)
+        (name.origin == id && self.definitions.get(&name.definition)?.count_frozen_slices() > 0).then_some(name)
     }
 
     /// Returns whether any of `rounds` after the origin of the model `name` has that model.
@@ -129,22 +129,25 @@ impl ClusterState {
         }
     }
 
-    /// Returns whether the round stores the frozen tensors of the current model, or of another kept round.
+    /// Returns whether the round stores the frozen tensors or files of the current model, or of another kept round.
     pub(super) fn has_needed_frozen_tensors(&self, id: RoundId) -> bool {
         let is_needed =
             |name| name == self.models.current || self.models.has_later_round(name, self.collect_kept_rounds());
         self.models.find_frozen_model(id).is_some_and(is_needed)
     }
 
-    /// Fails if a recovery has given up the round that stores the model's frozen tensors.
+    /// Fails if a recovery has given up the round that stores the model's frozen tensors or files.
     pub(super) fn check_frozen_tensors(&self, name: ModelName) -> Result<()> {
         let origin = name.origin;
-        if self.get_definition(name).frozen.is_none()
+        if self.get_definition(name).count_frozen_slices() == 0
             || self.models.find_name(origin) == name && self.collect_kept_rounds().contains(origin.0)
         {
             return Ok(());
         }
-        Err(Error::new(ErrorCode::Conflict, format!("the frozen tensors that round {origin} published are lost")))
+        Err(Error::new(
+            ErrorCode::Conflict,
+            format!("the frozen tensors or files that round {origin} published are lost"),
+        ))
     }
 
     pub(super) fn check_base_model(&self, base: Option<RoundId>) -> Result<()> {
@@ -158,7 +161,7 @@ impl ClusterState {
     /// Fails unless the aggregators can read `manifest` by the slices of the current model.
     pub(super) fn check_step_input(&self, manifest: &Acceptance) -> Result<()> {
         let (id, model) = (manifest.name.round, self.get_model());
-        let frozen_count = model.frozen.as_ref().filter(|_| id == model.origin).map_or(0, |frozen| frozen.slice_count);
+        let frozen_count = if id == model.origin { model.count_frozen_slices() } else { 0 };
         let (actual, expected) = (manifest.slices.len(), (model.vector.slice_count + frozen_count) as usize);
         // A recovery by version 0.2.0 could change a round's model, and its entries did not check this.
         check_argument(actual == expected || !self.is_upgraded(), || {
@@ -182,6 +185,7 @@ impl ClusterState {
         check_argument(*model.vector == expected && !expected.segments.is_empty() && are_frozen_valid, || {
             "the new model's slices or blocks do not match its tensors".into()
         })?;
+        model.files.iter().try_for_each(|files| files.check_rules())?;
         let round = self.build_typed_publish_round(is_f32);
         let new_model = Some(Model { origin: round.shape.round, ..model });
         self.insert_round(Round { request_id: Some(request_id), new_model, ..round })

@@ -1,4 +1,4 @@
-//! Opening a round that adds optimizer state from an archive to a published result.
+//! Opening a round that adds an archive's optimizer state to a published result, or rounds that as the archived round did.
 
 use std::sync::Arc;
 
@@ -19,7 +19,8 @@ impl ClusterState {
     ) -> Result<Round> {
         let kinds: Vec<_> = imported_state.iter().map(|sum| sum.kind).collect();
         let moments = kinds.strip_suffix(&[MasterWeights]).unwrap_or(&kinds);
-        check_argument(matches!(moments, [Velocity] | [FirstMoment, SecondMoment]), || {
+        let is_only_rounded = kinds.is_empty() && !result_dtype.is_f32();
+        check_argument(is_only_rounded || matches!(moments, [Velocity] | [FirstMoment, SecondMoment]), || {
             format!("no optimizer has the state {kinds:?}")
         })?;
         let slice_count = self.get_model().vector.slice_count as usize;
@@ -32,6 +33,7 @@ impl ClusterState {
         if !self.has_feature_version(FeatureVersion::V4) {
             imported_state.iter_mut().for_each(|sum| sum.step_count = 0);
         }
+        round.learning_rate_position.step_count = imported_state.first().map_or(0, |sum| sum.learning_rate_step_count);
         step.add_imported_state(imported_state);
         round.shape.step_output_count = step.output_kinds.len() as u32;
         Ok(self.add_result_dtype(round, result_dtype))

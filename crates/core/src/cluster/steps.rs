@@ -92,8 +92,8 @@ impl ClusterState {
         })?;
         check_argument(!base.is_state_missing, || {
             format!(
-                "base {} has archived weights without their optimizer state; continue from the round that adds it, or \
-                 publish again, with --no-optimizer-state to discard it",
+                "base {} has archived weights without their optimizer state or rounding; continue from the round that \
+                 adds it, or publish again, with --no-optimizer-state to discard the state",
                 base.shape.round
             )
         })?;

@@ -39,7 +39,7 @@ impl Leader {
             };
         }
         let model = state.find_model(id);
-        let frozen_id = if model.frozen.is_some() { model.origin } else { id };
+        let frozen_id = model.get_frozen_round().unwrap_or(id);
         let frozen_round = self.prepare_download(state, frozen_id, may_wait)?;
         let Some((round, frozen_round)) = self.prepare_download(state, id, may_wait)?.zip(frozen_round) else {
             return Ok(wait_or_respond(may_wait, Topic::Reports, || Response::Pending));

@@ -224,10 +224,18 @@ impl Leader {
         Ok(match request {
             &Request::GetModel { with_layout, round } => {
                 let id = round.unwrap_or(RoundId(u64::MAX));
-                let Model { layout, vector, frozen, .. } = state.find_model(id);
-                let (layout, frozen) = if with_layout { (Some(layout), frozen) } else { (None, None) };
+                let Model { layout, vector, frozen, files, .. } = state.find_model(id);
+                let (layout, frozen, files) =
+                    if with_layout { (Some(layout), frozen, files) } else { (None, None, None) };
                 let retired_ca_count = state.get_trusted_cas().first_index;
-                respond(Response::Model { name: state.find_model_name(id), vector, layout, frozen, retired_ca_count })
+                respond(Response::Model {
+                    name: state.find_model_name(id),
+                    vector,
+                    layout,
+                    frozen,
+                    files,
+                    retired_ca_count,
+                })
             }
             Request::GetDirectory => respond(build_directory(state, identity)),
             Request::RenewCertificate { .. } if identity.is_operator() => {
@@ -335,9 +343,13 @@ impl Leader {
             &Request::FailStep { result, lane } => {
                 build_step_abort(state, result, lane).map_or(respond(Response::Done), propose)
             }
-            &Request::ChangeModel { request_id, ref model, is_f32 } => {
+            &Request::ChangeModel { request_id, ref model, is_f32, may_remove_files } => {
                 let command = Command::ChangeModel { request_id, model: model.clone(), is_f32 };
                 if state.find_opened_round(request_id).is_none() {
+                    if !may_remove_files && model.files.is_none() && state.get_model().files.is_some() {
+                        let message = "this change would remove the model's files; publish with release 0.7.0 or later";
+                        return Err(Error::new(ErrorCode::UpgradeRequired, message));
+                    }
                     let mut changed = state.clone();
                     let round = changed.open_model_change(request_id, model.clone(), is_f32)?;
                     if may_wait && !self.has_current_reports(state) {

@@ -175,7 +175,7 @@ impl Leader {
         }
     }
 
-    /// `frozen_round` has the frozen tensors of `model`, if there are any.
+    /// `frozen_round` has the frozen tensors and the files of `model`, if there are any.
     pub(super) fn build_download(
         &mut self,
         state: &ClusterState,
@@ -236,6 +236,11 @@ impl Leader {
         if let Some(source) = frozen_round.get_manifest().filter(|source| source.name != outputs.name) {
             frozen = Some(SumKey { name: source.name, slice: SliceIndex(slices.len() as u32) });
             slices.extend(locate_slices(source).into_iter().skip(slices.len()));
+        }
+        if version.is_none() && model.files.is_some() {
+            // A release before 0.7.0 knows no files, and expects only the tensors' slices.
+            slices.pop();
+            frozen = frozen.filter(|_| model.frozen.is_some());
         }
         let (mut accepted, mut step, mut state_sums) = (Vec::new(), None, Vec::new());
         if reader.is_operator() {

@@ -31,6 +31,7 @@ use crate::ids::{DiskId, Holder, Incarnation, NodeName, RoundId, SiteId, Timelin
 use crate::layout::Layout;
 use crate::metrics::MetricValues;
 use crate::model::{FrozenTensors, Model};
+use crate::model_files::ModelFiles;
 use crate::role::OperatorRole;
 use crate::sample::Sample;
 use crate::settings::{ClusterSettings, NodeSpec, SettingValue};
@@ -119,7 +120,14 @@ pub enum Request {
     /// Opens a publish round, of `RoundKind::PublishF32` if `is_f32`. Replies `Round`.
     OpenPublish { request_id: u64, is_f32: bool },
     /// Opens a publish round that introduces `model`. Replies `Round`.
-    ChangeModel { request_id: u64, model: Model, is_f32: bool },
+    ChangeModel {
+        request_id: u64,
+        model: Model,
+        is_f32: bool,
+        /// False from releases before 0.7.0, whose `model` lacks the current one's files by omission.
+        #[serde(default)]
+        may_remove_files: bool,
+    },
     /// Replies `RoundRecords`, which is empty once no later round has ended.
     ListRoundRecords { after: RoundId },
     /// Replies `Actions`, which is empty once there is no later one.
@@ -291,6 +299,8 @@ pub enum Response {
         layout: Option<Arc<Layout>>,
         name: crate::model::ModelName,
         frozen: Option<FrozenTensors>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        files: Option<Arc<ModelFiles>>,
         /// An aggregator applies it before it accepts a connection.
         #[serde(default)]
         retired_ca_count: u32,

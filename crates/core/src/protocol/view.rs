@@ -198,7 +198,7 @@ pub struct Download {
     /// For each of `endpoints`. `None` is an aggregator that does not report to the leader.
     pub secrets: Vec<Option<ResultSecrets>>,
     pub slices: Vec<SliceLocation>,
-    /// The first slice of the frozen tensors, and the sum that has it and all later ones.
+    /// The first slice of the frozen tensors and the files, and the sum that has it and all later ones.
     pub frozen: Option<SumKey>,
     /// The last earlier result that the caller may read, which holders can compress against.
     pub previous: Option<SumName>,

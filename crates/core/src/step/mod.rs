@@ -80,6 +80,9 @@ pub struct ImportedSum {
     /// The number of Adam steps that the state has had. It is 0 before feature version 4.
     #[serde(default)]
     pub step_count: u64,
+    /// `LearningRatePosition::step_count`. Any but 0 needs feature version 7.
+    #[serde(default)]
+    pub learning_rate_step_count: u64,
 }
 
 impl Step {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use clap::Args;
 use serde_json::json;
-use shardfold_client::{Client, RoundResult, StoredObject};
+use shardfold_client::{Client, RoundResult, Sidecar, StoredObject};
 use shardfold_config::format_size;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::RoundId;
@@ -223,15 +223,19 @@ impl Archiver<'_> {
         };
         let is_written = self.client.archive_result(result, &object, self.should_overwrite).await?;
         let (size, time) = (format_size(result.byte_count), format_millis(started_at.elapsed().as_millis() as u64));
-        let state_url =
-            object.locate_state().filter(|_| !result.download.state.is_empty()).map(|state| state.to_string());
+        let state_url = object
+            .locate_sidecar(Sidecar::OptimizerState)
+            .filter(|_| !result.download.state.is_empty())
+            .map(|state| state.to_string());
+        let files_url =
+            object.locate_sidecar(Sidecar::ModelFiles).filter(|_| result.has_files()).map(|files| files.to_string());
         let state = if state_url.is_some() { " and the optimizer state" } else { "" };
         let text = match is_written {
             true => format!("Archived round {round} to {object}: {size}{state} in {time}."),
             false => format!("Round {round} is already in {object}."),
         };
         let value = json!({
-            "round": round, "url": object.to_string(), "optimizer_state_url": state_url,
+            "round": round, "url": object.to_string(), "optimizer_state_url": state_url, "files_url": files_url,
             "bytes": result.byte_count, "written": is_written,
         });
         self.context.output.print_result(&value, text);

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
-use shardfold_client::{FetchOptions, ModelChange, Progress, Receipt, SubmitOptions, Until, Update};
+use shardfold_client::{
+    FetchOptions, FileMode, FileReport, ModelChange, Progress, Receipt, SubmitOptions, Until, Update,
+};
 use shardfold_config::{format_size, parse_duration, parse_rate};
 use shardfold_core::arithmetic::MAX_WEIGHT;
 use shardfold_core::error::{Error, ErrorCode, Result};
@@ -90,6 +92,13 @@ pub enum ModelCommand {
     Publish {
         /// A safetensors file or its s3:// URL, a sharded checkpoint directory, or a flat .npy or .f32 vector
         file: PathBuf,
+        /// Publish these files with the model, for `fetch DIR`; a directory stands for its config.json and tokenizer.
+        /// Other files than before change the model [default: as before]
+        #[arg(long, value_name = "PATH", num_args = 1..)]
+        files: Option<Vec<PathBuf>>,
+        /// Remove the model's files
+        #[arg(long, conflicts_with = "files")]
+        no_files: bool,
         /// Make the file's tensors the model from this round on; earlier rounds keep theirs
         #[arg(long)]
         new_layout: bool,
@@ -132,6 +141,9 @@ pub struct FetchArguments {
     /// Leave out the tensors that `model publish --freeze` made constant
     #[arg(long)]
     skip_frozen: bool,
+    /// What a directory gets of the files of `model publish --files`
+    #[arg(long, value_enum, default_value = "update")]
+    files: FileOption,
     /// A copy of the previous round, which makes the download smaller [default: OUTPUT, if it exists]
     #[arg(long, value_name = "PATH")]
     reference: Option<PathBuf>,
@@ -143,6 +155,18 @@ pub struct FetchArguments {
     no_compression: bool,
     #[command(flatten)]
     transfer: TransferArguments,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum FileOption {
+    /// All, but keep any that this site has saved or changed
+    Update,
+    /// All, also in place of the site's own
+    Overwrite,
+    /// None
+    Skip,
+    /// Like `update`, without the tensors
+    Only,
 }
 
 #[derive(Args)]
@@ -232,6 +256,8 @@ pub async fn run_model_command(command: ModelCommand, context: &Context) -> Comm
     let (file, change, transfer) = match command {
         ModelCommand::Publish {
             file,
+            files,
+            no_files,
             new_layout,
             freeze,
             copy,
@@ -249,6 +275,7 @@ pub async fn run_model_command(command: ModelCommand, context: &Context) -> Comm
                 rank_count,
                 should_ignore_metadata: ignore_metadata,
                 should_skip_optimizer_state: no_optimizer_state,
+                file_paths: files.or(no_files.then(Vec::new)),
                 ..Default::default()
             };
             (file, change, transfer)
@@ -279,12 +306,12 @@ fn print_receipt(receipt: &Receipt, wire_bytes: u64, subject: &str, context: &Co
 }
 
 pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> CommandResult {
-    let FetchArguments { output, round, after, dtype, skip_frozen, reference, cache, no_compression, transfer } =
+    let FetchArguments { output, round, after, dtype, skip_frozen, files, reference, cache, no_compression, transfer } =
         arguments;
     let selector = round.map(RoundSelector::Exactly).or(after.map(RoundSelector::After));
     let client = context.create_client()?;
     let reference = reference.map(Update::Path);
-    if after.is_some() {
+    if after.is_some() && files != FileOption::Only {
         client.check_reference(reference.as_ref()).await?;
         client.check_output(&output, skip_frozen).await?;
     }
@@ -296,20 +323,43 @@ pub async fn fetch_round(arguments: FetchArguments, context: &Context) -> Comman
         reference,
         is_uncompressed: no_compression,
         cache,
+        file_mode: match files {
+            FileOption::Update | FileOption::Only => FileMode::Update,
+            FileOption::Overwrite => FileMode::Overwrite,
+            FileOption::Skip => FileMode::Skip,
+        },
         ..Default::default()
     };
+    let path = output.to_string_lossy();
+    if files == FileOption::Only {
+        let report = client.fetch_files(&result, &output, &options).await?;
+        let value =
+            json!({"round": result.round, "output": path, "files": report.files, "kept_files": report.kept_files});
+        let text = format!("Fetched the files of round {} to {}.", result.round, sanitize_text(&path));
+        return context.output.finish_command(&value, text + &format_file_report(&report), None);
+    }
     let started_at = Instant::now();
     let download = client.fetch_to_path(&result, &output, &options);
-    transfer.show_progress(context, "bytes_received", &options.progress, download).await?;
-    let (elapsed, path) = (started_at.elapsed(), output.to_string_lossy());
+    let report = transfer.show_progress(context, "bytes_received", &options.progress, download).await?;
+    let elapsed = started_at.elapsed();
     let value = json!({
         "round": result.round, "output": path, "result_bytes": result.byte_count,
         "bytes_received": options.progress.get_transferred_bytes(), "seconds": elapsed.as_secs_f64(),
         "wire_bytes": options.progress.get_wire_bytes(), "cache_bytes": options.progress.get_cache_bytes(),
+        "files": report.files, "kept_files": report.kept_files,
     });
     let (size, duration) = (format_size(result.byte_count), format_millis(elapsed.as_millis() as u64));
     let text = format!("Fetched round {} to {}: {size} in {duration}.", result.round, sanitize_text(&path));
-    context.output.finish_command(&value, text, None)
+    context.output.finish_command(&value, text + &format_file_report(&report), None)
+}
+
+fn format_file_report(FileReport { files, kept_files }: &FileReport) -> String {
+    let mut text = if files.is_empty() { String::new() } else { format!("\nFiles: {}", files.join(", ")) };
+    if !kept_files.is_empty() {
+        let names = kept_files.join(", ");
+        text += &format!("\nKept this site's own {names}; `--files overwrite` replaces them by the published ones.");
+    }
+    text
 }
 
 pub async fn verify_round(arguments: VerifyArguments, context: &Context) -> CommandResult {

@@ -32,7 +32,7 @@ impl Cluster {
             (None, true, Some(round)) => Command::ChangeRound { round, change: RoundChange::Delete },
             // A leader without reports would refuse these requests for lack of capacity.
             (None, ..) => match draw_opening(&self.config, &self.state, &mut self.random) {
-                Request::ChangeModel { request_id, model, is_f32 } => {
+                Request::ChangeModel { request_id, model, is_f32, .. } => {
                     Command::ChangeModel { request_id, model, is_f32 }
                 }
                 Request::OpenRollback { request_id, base } => Command::OpenRollback { request_id, base },

@@ -14,10 +14,9 @@ fn select_cold_rounds(state: &ClusterState, rounds: impl IntoIterator<Item = Rou
     rounds.into_iter().filter(|&id| state.is_cold(id)).collect()
 }
 
-/// Returns the round that holds the frozen tensors of round `id`.
+/// Returns the round that holds the frozen tensors and the files of round `id`.
 fn find_frozen_round(state: &ClusterState, id: RoundId) -> Option<RoundId> {
-    let model = state.find_model(id);
-    model.frozen.map(|_| model.origin)
+    state.find_model(id).get_frozen_round()
 }
 
 fn is_in_memory(state: &ClusterState, id: RoundId) -> bool {

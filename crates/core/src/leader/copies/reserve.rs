@@ -26,11 +26,11 @@ pub(in crate::leader) enum Priority {
     Other = 4,
 }
 
-/// Returns the latest kept round, and the one that has its frozen tensors.
+/// Returns the latest kept round, and the one that has its frozen tensors and files.
 pub(in crate::leader) fn collect_latest_rounds(state: &ClusterState) -> RoundSet {
     let Some(latest) = state.get_latest_kept_round() else { return RoundSet::new() };
     let model = state.find_model(latest);
-    [Some(latest), model.frozen.map(|_| model.origin)].into_iter().flatten().map(|RoundId(id)| id).collect()
+    [Some(latest), model.get_frozen_round()].into_iter().flatten().map(|RoundId(id)| id).collect()
 }
 
 /// Returns the members of `rounds` for each priority, the highest first.

@@ -115,7 +115,7 @@ impl Generator {
             Request::OpenRound { request_id, options: self.build_options(state) },
             Request::OpenPublish { request_id, is_f32: self.0.random() },
             Request::OpenRollback { request_id, base: round },
-            Request::ChangeModel { request_id, model, is_f32: false },
+            Request::ChangeModel { request_id, model, is_f32: false, may_remove_files: true },
             Request::ChangeRound { round, change },
             Request::ChangeRound { round: state.last_round, change },
             Request::SetSchedule(self.choose(&[None, Some(schedule)])),
