@@ -11,6 +11,7 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::{Incarnation, RoundId, SiteId, SliceIndex, Version};
 use shardfold_core::protocol::control::{Request, RequestTag};
 use shardfold_core::protocol::view::{Download, RoundState, SiteOutcome};
+use shardfold_core::step::Step;
 use shardfold_core::sum_name::{SumKey, SumKind};
 
 use crate::Simulation;
@@ -111,7 +112,13 @@ impl History {
             None if round.is_rollback() => get_base().clone(),
             None => RoundValues::from([(SumKind::Final, compute_whole_mean())]),
         };
-        if round.get_result_rounding().is_some() && !round.is_rollback() {
+        if round.step.as_ref().is_some_and(|step| !step.imported_state.is_empty()) {
+            values.insert(
+                SumKind::Velocity,
+                (0..geometry.lane_count).map(crate::state_import::compute_velocity).collect(),
+            );
+        }
+        if round.get_result_rounding().is_some() && !values.contains_key(&SumKind::Unrounded) {
             round_result(geometry, &mut values);
         }
         let digests = hash_result(geometry, &values, SumKind::Final);
@@ -318,6 +325,9 @@ impl Simulation {
                 self.statistics.model_change_count += 1;
             }
             self.statistics.step_count += u64::from(round.step.is_some());
+            let is_rounded =
+                |step: &Step| step.is_rollback() && step.rounding.is_some() && step.base_rounding.is_none();
+            self.statistics.rounded_import_count += u64::from(round.step.as_deref().is_some_and(is_rounded));
             self.statistics.commit_count += 1;
         }
     }

@@ -26,6 +26,7 @@ mod quorum;
 mod recovery;
 pub mod restores;
 mod site;
+mod state_import;
 mod step;
 mod training;
 mod update_rules;
@@ -85,6 +86,8 @@ pub struct Statistics {
     pub quorum_cutoff_count: u64,
     pub cold_round_count: u64,
     pub step_count: u64,
+    /// Committed imports that round their base.
+    pub rounded_import_count: u64,
     pub model_change_count: u64,
     pub revocation_count: u64,
     /// Recoveries that merged diverged logs.
@@ -131,6 +134,7 @@ impl std::iter::Sum for Statistics {
             quorum_cutoff_count: total.quorum_cutoff_count + run.quorum_cutoff_count,
             cold_round_count: total.cold_round_count + run.cold_round_count,
             step_count: total.step_count + run.step_count,
+            rounded_import_count: total.rounded_import_count + run.rounded_import_count,
             model_change_count: total.model_change_count + run.model_change_count,
             revocation_count: total.revocation_count + run.revocation_count,
             merged_log_count: total.merged_log_count + run.merged_log_count,

@@ -105,6 +105,7 @@ impl Simulation {
         if self.workload.is_some() {
             return self.start_planned_submissions(id, &geometry);
         }
+        self.send_import_heartbeats(id);
         for &site in &round.invited {
             let index = get_site_index(site);
             let has_nan = self.draw_fault(0.01);

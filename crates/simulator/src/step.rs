@@ -1,4 +1,4 @@
-//! An aggregator's part in an optimizer's step or a rollback.
+//! An aggregator's part in an optimizer's step, a rollback or an import. The operator's upload of state takes no time.
 
 use shardfold_core::digest::Digest;
 use shardfold_core::ids::SliceIndex;
@@ -8,6 +8,7 @@ use shardfold_core::sum_name::SumKey;
 use crate::Simulation;
 use crate::aggregator::Aggregator;
 use crate::disk::{StoredSum, compute_content_digest};
+use crate::state_import::encode_velocity;
 
 impl Simulation {
     /// Computes the missing outputs of each owned slice whose inputs are stored.
@@ -39,7 +40,10 @@ impl Simulation {
         buffers.apply_step(&order.step, order.total_weight).expect("the step is finite");
         memory.pending_outputs.extend(&missing_outputs);
         for key in missing_outputs {
-            let bytes = buffers.get_output(key.name.kind).to_vec();
+            let bytes = match order.step.find_imported_digest(key) {
+                Some(_) => encode_velocity(&geometry, slice),
+                None => buffers.get_output(key.name.kind).to_vec(),
+            };
             let digest = compute_content_digest(key, self.config.block_lane_count, &bytes);
             self.check_sealed_sum(key, digest);
             self.schedule_write(index, bytes.len(), move |simulation| {

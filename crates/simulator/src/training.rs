@@ -1,4 +1,4 @@
-//! The operator's optimizer rounds, rollbacks, model changes and revocations.
+//! The operator's optimizer rounds, rollbacks, imports, model changes and revocations.
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -14,6 +14,7 @@ use shardfold_core::step::OptimizerKind;
 use shardfold_core::update_kind::{ResultDtype, UpdateKind};
 
 use crate::config::get_site_id;
+use crate::state_import::build_import;
 use crate::{Config, Simulation};
 
 /// These first sites are never revoked, so that `min_sites` stays within reach.
@@ -42,7 +43,7 @@ pub(crate) fn draw_opening(config: &Config, state: &ClusterState, random: &mut i
             let model = draw_model(config, draw == 1 && state.has_feature_version(FeatureVersion::V7), random);
             Request::ChangeModel { request_id, model, is_f32: false, may_remove_files: true }
         }
-        (2, Some(base)) => Request::OpenRollback { request_id, base },
+        (2, Some(base)) => build_import(state, request_id, base).unwrap_or(Request::OpenRollback { request_id, base }),
         (3..9, Some(_)) => {
             let kinds = [OptimizerKind::Sgd, OptimizerKind::Nesterov, OptimizerKind::Adam];
             let given = OptimizerOptions {

@@ -107,6 +107,7 @@ fn keep_promises_with_optimizers_model_changes_and_revocations() {
     let total: Statistics = TRAINING_SEEDS.into_par_iter().map(|seed| run_seed(seed).unwrap()).sum();
     let path_counts = [total.step_count, total.model_change_count, total.revocation_count, total.recovery_count];
     assert!(path_counts.iter().all(|&count| count >= 20), "the seeds miss a path: {total:?}");
+    assert!(total.rounded_import_count >= 5, "the seeds miss a path: {total:?}");
 }
 
 #[test]

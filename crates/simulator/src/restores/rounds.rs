@@ -36,6 +36,9 @@ impl Cluster {
                     Command::ChangeModel { request_id, model, is_f32 }
                 }
                 Request::OpenRollback { request_id, base } => Command::OpenRollback { request_id, base },
+                Request::OpenStateImport { request_id, base, imported_state, result_dtype } => {
+                    Command::OpenStateImport { request_id, base, imported_state, result_dtype }
+                }
                 Request::OpenRound { request_id, options } => Command::OpenRound { request_id, options },
                 request => unreachable!("{request:?} opens no round"),
             },
