@@ -12,9 +12,10 @@ from pathlib import Path
 import pytest
 from safetensors.numpy import load_file
 
-from tests.fixtures import STORED_OPTIMIZER
+from tests.fixtures import STORED_OPTIMIZER, features
 from tests.support.cluster import Cluster
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_USAGE, wait_until
+from tests.support.narrowing import narrow_model
 from tests.support.network import can_isolate_network
 from tests.support.optimizer import ExpectedRound
 from tests.support.recovery import recover_after_all_reports
@@ -29,6 +30,9 @@ FULL_VERSIONS = [
     if path.name != "0.1.0.tar.xz"
 ]
 VERSIONS = ["0.1.0", "0.1.0-live", "0.2.0-live", *FULL_VERSIONS]
+FEATURE_VERSIONS = [
+    path.name.removesuffix(".tar.xz") for path in sorted(FIXTURE_DIRECTORY.glob("*-features.tar.xz"))
+]
 TEST_DURATION_SECONDS = 3600
 
 
@@ -59,6 +63,7 @@ def stored_cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[C
 
 def renew_certificates(cluster):
     profiles = [cluster.get_profile(), *cluster.directory.glob("sites/*.toml")]
+    profiles += cluster.directory.parent.glob("outputs/evaluator-*.toml")
     files = [("--profile", path) for path in profiles]
     files += [("--config", path) for path in cluster.directory.glob("nodes/*/config.toml")]
     for option, path in files:
@@ -195,6 +200,67 @@ def test_stored_backup_is_restored_and_recovered(stored_cluster, tmp_path):
     recover_after_all_reports(cluster)
     cluster.wait_until_healthy()
     check_stored_outputs(cluster, manifest)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("stored_cluster", FEATURE_VERSIONS, indirect=True)
+def test_stored_features_are_unchanged_and_their_schedule_continues(stored_cluster, tmp_path, is_restored):
+    cluster, outputs = stored_cluster, tmp_path / "outputs"
+    manifest = json.loads((tmp_path / "manifest.json").read_text())
+    if not are_certificates_valid(manifest):
+        renew_certificates(cluster)
+    if is_restored:
+        for node in cluster.list_nodes("coordinator"):
+            restore_backup(cluster, outputs / "coordinators.backup", node, "--replace").expect_success()
+        cluster.spawn_nodes(cluster.list_nodes())
+        recover_after_all_reports(cluster)
+    else:
+        cluster.start_nodes(*cluster.list_nodes())
+    cluster.wait_until_healthy()
+    for command, stored in manifest["outputs"].items():
+        # A restore loses the record of readers.
+        if command != "audit readers" or not is_restored:
+            lines = features.read_lines(cluster, command)[: len(stored)]
+            assert select_stored_keys(lines, stored) == stored, command
+
+    paths = features.list_update_paths(tmp_path)
+    frozen = {"backbone": load_file(tmp_path / "updates/model.safetensors")["backbone"]}
+    expected = ExpectedRound({"adapter": load_file(tmp_path / "updates/model.safetensors")["adapter"]})
+
+    def check_step(shown, learning_rate):
+        updates = {site: narrow_model(load_file(paths[site]), "mxfp8") for site in shown["invited"]}
+        options = features.OPTIMIZER | {"learning_rate": learning_rate, "result_dtype": "bf16"}
+        stepped = expected.apply_step(updates, features.WEIGHTS, **options)
+        assert_same_tensors(
+            load_file(cluster.fetch_round(shown["round"], ".safetensors")), stepped.result | frozen
+        )
+        arguments = [f"--update={site}={paths[site]}" for site in shown["invited"]]
+        cluster.run_command("verify", shown["round"], *arguments).expect_success()
+        return stepped
+
+    for number, learning_rate in zip(manifest["stepped_rounds"], [0.25, 0.5], strict=True):
+        expected = check_step(shown := cluster.show_round(number), learning_rate)
+        site = shown["accepted"][0]
+        receipt_path = outputs / f"receipt-{number}.json"
+        cluster.run_command("receipt", "verify", receipt_path, update=paths[site], site=site).expect_success()
+    archived = expected.result | frozen
+    shown = features.run_scheduled_round(cluster, max(manifest["stepped_rounds"]))
+    assert (shown["round"] == manifest["live_round"]) != is_restored
+    expected = check_step(shown, 0.75)
+    features.stop_schedule(cluster, shown["round"])
+
+    reader_profile = outputs / "evaluator-1.toml"
+    refused = cluster.run_command("round", "open", profile=reader_profile)
+    assert refused.expect_error(EXIT_REFUSED)["error"] == "unauthorized"
+    cluster.run_command("fetch", tmp_path / "refused", site=4).expect_error(EXIT_REFUSED, "read_access")
+    cluster.run_command("fetch", tmp_path / "stored", profile=reader_profile).expect_success()
+    cluster.run_command("model", "publish", outputs / "archive.safetensors", no_files=True).expect_success()
+    published = cluster.run_command("model", "publish", outputs / "archive.safetensors").expect_success()
+    assert cluster.show_round(published["round"])["learning_rate_step_count"] == 2
+    assert_same_tensors(load_file(cluster.fetch_round(published["round"], ".safetensors")), archived)
+    cluster.run_command("fetch", tmp_path / "imported").expect_success()
+    for name in ("stored", "imported"):
+        assert (tmp_path / name / "config.json").read_text() == features.CONFIG_TEXT
 
 
 @pytest.mark.parametrize("stored_cluster", ["0.2.0-crashed"], indirect=True)
