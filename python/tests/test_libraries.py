@@ -291,3 +291,44 @@ def test_saved_names_are_not_fetched_into_a_trainer_checkpoint(tmp_path, model_t
         (tmp_path / "site/checkpoint-1/model.safetensors").unlink()
         client.fetch(tmp_path / "site/checkpoint-1")
     assert_same_tensors(run_trainer(model, tmp_path / "site", 2), copy_weights(base))
+
+
+def build_encoder_decoder():
+    """The encoder is not the default one, and its saved names resemble the live names of the decoder."""
+    encoder = transformers.SwinConfig(image_size=16, embed_dim=8, depths=[1], num_heads=[2], window_size=2)
+    decoder = transformers.BertConfig(**LANGUAGE_MODEL)
+    configuration = transformers.VisionEncoderDecoderConfig.from_encoder_decoder_configs(encoder, decoder)
+    return transformers.VisionEncoderDecoderModel(configuration)
+
+
+@pytest.mark.parametrize(
+    ("build_model", "convert_name"),
+    [
+        pytest.param(
+            lambda: build_transformer("bert", is_decoder=True),
+            lambda name: name.replace("LayerNorm.weight", "LayerNorm.gamma"),
+            id="legacy",
+        ),
+        pytest.param(
+            lambda: build_transformer("gpt2"), lambda name: name.removeprefix("transformer."), id="prefix"
+        ),
+        pytest.param(build_encoder_decoder, str, id="submodel"),
+    ],
+)
+def test_other_converted_names_are_not_fetched_into_a_trainer_checkpoint(tmp_path, build_model, convert_name):
+    model, checkpoint = build_model(), tmp_path / "checkpoint-1"
+    model.save_pretrained(checkpoint)
+    model.save_pretrained(tmp_path / "live", save_original_format=False)
+    transformers.TrainerState().save_to_json(checkpoint / "trainer_state.json")
+    path = checkpoint / "model.safetensors"
+    saved = {convert_name(name): tensor.clone() for name, tensor in safetensors.torch.load_file(path).items()}
+    if model.config.model_type == "bert":  # A model saves the legacy names that it was loaded from.
+        safetensors.torch.save_file(saved, path)
+    with start_cluster(saved) as cluster:
+        operator, client = cluster.connect_operator(), cluster.connect_site(1)
+        operator.publish(saved)
+        with pytest.raises(shardfold.InvalidInputError, match=r"Trainer would resume.*from_pretrained"):
+            client.fetch(checkpoint)
+        operator.publish(tmp_path / "live", new_layout=True)
+        path.unlink()
+        client.fetch(checkpoint)

@@ -2,8 +2,10 @@
 //!
 //! Trainer, Accelerate and DeepSpeed resume by other rules than `from_pretrained`, and ignore a result without an error.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
+use serde_json::Value;
 use shardfold_core::error::Result;
 use shardfold_core::layout::Layout;
 
@@ -20,8 +22,10 @@ const DEEPSPEED_TAG_NAME: &str = "latest";
 const FSDP_MODEL_PREFIX: &str = "pytorch_model_fsdp";
 const SINGLE_FILE_NAME: &str = "model.safetensors";
 /// Each line has a `model_type`, and runs of components that its saved names have and its live names do not. The
-/// component `^` precedes each name.
+/// component `^` precedes each name. A field `+TYPE` is a default submodel, which those runs already cover.
 const SAVED_NAMES: &str = include_str!("saved_names.txt");
+/// Old files of any architecture can have these, and a model saves the names that it was loaded from.
+const LEGACY_PARTS: [&str; 2] = ["LayerNorm.gamma", "LayerNorm.beta"];
 
 impl CheckpointDirectory {
     /// Fails if DeepSpeed or FSDP would resume from its own copy of the weights.
@@ -58,9 +62,12 @@ pub(in crate::files) fn select_fused_layout(output: &Path, layout: &Layout) -> R
         return Ok(None);
     }
     let model_type = config["model_type"].as_str().unwrap_or_default();
-    let Some(name) = find_separate_expert(layout).or_else(|| find_saved_name(model_type, layout)) else {
-        return Ok(None);
-    };
+    let names: Vec<_> = layout.tensors.iter().map(|tensor| tensor.name.as_str()).collect();
+    let converted_name = find_separate_expert(layout)
+        .map(String::as_str)
+        .or_else(|| find_saved_name(&config, &names, 0))
+        .or_else(|| find_unprefixed_name(directory, layout, &names));
+    let Some(name) = converted_name else { return Ok(None) };
     if FUSABLE_MODEL_TYPES.contains(&model_type)
         && find_separate_expert(layout).is_some()
         && let Some(fused) = fuse_experts(layout)
@@ -75,16 +82,48 @@ pub(in crate::files) fn select_fused_layout(output: &Path, layout: &Layout) -> R
     Err(build_file_error(output, cause))
 }
 
-/// Returns a name of `layout` that the files of `model_type` have, and its state dict does not.
-fn find_saved_name<'a>(model_type: &str, layout: &'a Layout) -> Option<&'a String> {
-    let parts = SAVED_NAMES.lines().find_map(|line| line.strip_prefix(model_type)?.strip_prefix(' '))?;
-    let parts: Vec<_> = parts.split(' ').map(|part| format!(".{part}.")).collect();
-    let mut names = layout.tensors.iter().map(|tensor| &tensor.name);
-    names.find(|name| parts.iter().any(|part| format!(".^.{name}.").contains(part)))
+/// Returns one of `names` that the files of a model with `config` have, and its state dict does not. The first `depth`
+/// components of a name can be the path of that model in another.
+fn find_saved_name<'a>(config: &Value, names: &[&'a str], depth: usize) -> Option<&'a str> {
+    let model_type = config["model_type"].as_str()?;
+    let line = SAVED_NAMES.lines().find_map(|line| line.strip_prefix(model_type)?.strip_prefix(' '));
+    let (defaults, parts): (Vec<_>, Vec<_>) =
+        line.unwrap_or_default().split_whitespace().partition(|field| field.starts_with('+'));
+    let parts: Vec<_> = parts.into_iter().chain(LEGACY_PARTS).map(|part| format!(".{part}.")).collect();
+    let is_saved = |name: &&str| {
+        let own_name = format!(".^.{}.", name.splitn(depth + 1, '.').last().unwrap_or_default());
+        parts.iter().any(|part| own_name.contains(part))
+    };
+    if let Some(name) = names.iter().copied().find(is_saved) {
+        return Some(name);
+    }
+    // A composite model can have other submodels than its default ones.
+    let children: Vec<_> = config.as_object()?.iter().filter(|(_, child)| child["model_type"].is_string()).collect();
+    let is_default = |child: &Value| defaults.iter().any(|field| child["model_type"] == field[1..]);
+    children.iter().filter(|(_, child)| !is_default(child)).find_map(|(key, child)| {
+        // A sibling's live names can resemble this submodel's saved ones. Its attribute starts like its key.
+        let siblings = children.iter().filter(|(other, _)| other != key);
+        let stems: Vec<_> = siblings.map(|(other, _)| other.trim_end_matches("_config")).collect();
+        let is_own =
+            |name: &&str| !name.split('.').take(depth + 1).any(|part| stems.iter().any(|stem| part.starts_with(stem)));
+        find_saved_name(child, &names.iter().copied().filter(is_own).collect::<Vec<_>>(), depth + 1)
+    })
+}
+
+/// Returns one of `names` that the checkpoint in `directory` has under a prefix, which all of `names` lack.
+/// `from_pretrained` adds the prefix of the base model, such as `transformer.`.
+fn find_unprefixed_name<'a>(directory: &Path, layout: &Layout, names: &[&'a str]) -> Option<&'a str> {
+    let held = CheckpointDirectory::scan(directory).ok()?.list_replaced_tensors(layout).ok()?;
+    let names: BTreeSet<_> = names.iter().copied().collect();
+    let (prefix, name) = held.iter().find_map(|held_name| {
+        let (prefix, rest) = held_name.split_once('.')?;
+        Some((prefix, *names.get(rest)?))
+    })?;
+    names.iter().all(|name| name.split('.').next() != Some(prefix)).then_some(name)
 }
 
 /// The library's own class keeps the `auto_map` of a download. Only a repository's class also saves its module.
-fn has_model_code(directory: &Path, config: &serde_json::Value) -> bool {
+fn has_model_code(directory: &Path, config: &Value) -> bool {
     let classes = config["auto_map"].as_object().into_iter().flatten().filter(|(key, _)| key.starts_with("AutoModel"));
     let mut module_names = classes.filter_map(|(_, class_name)| Some(class_name.as_str()?.rsplit_once('.')?.0));
     module_names.any(|name| directory.join(format!("{name}.py")).exists())

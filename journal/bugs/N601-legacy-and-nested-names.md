@@ -1,0 +1,17 @@
+# N601: Trainer resumed without legacy, nested or unprefixed tensors
+
+**Found by** a review of the fix of [N233](N233-trainer-renamed-tensors.md), by a model.
+
+**Symptom.** `fetch` wrote a round into a checkpoint of Trainer, which resumed with its own values in some tensors. The next `submit` committed those.
+
+**Cause.** The table of saved names had only what a new model with a default configuration saves. It missed `LayerNorm.gamma` and `LayerNorm.beta`, which a model from an old
+BERT file saves again, and a renamed submodel that replaces a default one, such as a Swin encoder. Names without the base model's prefix, as in GPT-2's files, were ignored too; only that `submit` was refused.
+
+**Fix.** `fetch` refuses the two legacy names for every architecture, applies the table to each submodel in `config.json` that is not a default one, and refuses a result whose names the checkpoint has under a prefix.
+
+**Rejected.** Applying the table to the default submodels too refused the live names of 14 of 129 composite classes, so the table lists the defaults.
+
+**Limits.** `config.json` does not say which attribute holds a submodel. The check assumes the first component of a name, and leaves out those that start like a sibling's key. It can therefore refuse the live names of an
+unusual combination, which then fetches into another directory, and it misses a name at the start of a submodel that is nested more deeply.
+
+**Test.** `test_other_converted_names_are_not_fetched_into_a_trainer_checkpoint` in python/tests/test_libraries.py.
