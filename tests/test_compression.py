@@ -1,8 +1,14 @@
 """Compressed uploads keep every bit, and are used where a link is slower than the codec."""
 
+import os
+from pathlib import Path
+
+import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
+from tests.support.cluster import Cluster
+from tests.support.command import FAILPOINTS_BINARY
 from tests.support.models import generate_model, save_models
 from tests.support.reference import assert_same_tensors, compute_model_mean
 from tests.support.workload import WIRE_FRACTION
@@ -21,6 +27,26 @@ def test_only_sites_that_allow_it_compress_for_a_limited_aggregator(start_cluste
     submits[4] = cluster.start_command("submit", workload.paths[4], "--no-compression", **options)
     workload.check_commit(cluster, round_number, submits)
     assert WIRE_FRACTION <= get_wire_fraction(submits[1]) < get_wire_fraction(submits[4]) == 1
+
+
+def test_a_busy_aggregator_takes_28_bits_a_value(start_cluster, workload):
+    for site, path in workload.paths.items():
+        vector = np.random.default_rng(site).normal(0, 0.02, workload.update_bytes // 4).astype(np.float32)
+        vector[5000:5003] = [-0.0, 1e-42, 1e20]
+        workload.vectors[site] = vector
+        np.save(path, vector)
+    cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY, slices=4)
+    aggregators = cluster.list_nodes("aggregator")
+    cluster.kill_nodes(*aggregators)
+    cluster.start_nodes(*aggregators, failpoints="aggregator-cpu-busy=return")
+    round_number = cluster.open_round()
+    submits = workload.start_submits(cluster, round_number, [1, 2])
+    options = {"site": 3, "round": round_number, "weight": workload.weights[3]}
+    submits[3] = cluster.start_command("submit", workload.paths[3], "--no-compression", **options)
+    previous = Cluster(cluster.directory, Path(os.environ.get("SHARDFOLD_PREVIOUS_BINARY", cluster.binary)))
+    submits[4] = workload.start_submit(previous, 4, round_number)
+    workload.check_commit(cluster, round_number, submits)
+    assert 0.875 < get_wire_fraction(submits[1]) < 0.89 < get_wire_fraction(submits[3]) == 1
 
 
 @pytest.mark.parametrize("slices", [1, 7])

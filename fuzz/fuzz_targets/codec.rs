@@ -2,7 +2,7 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use shardfold_codec::{Codec, Format, decode_block, encode_block};
+use shardfold_codec::{Codec, Format, decode_block, encode_block, encode_float28};
 
 fuzz_target!(|input: (u8, u16, Vec<(u16, u8)>, &[u8])| {
     let (selector, block_bytes, changes, bytes) = input;
@@ -19,8 +19,15 @@ fuzz_target!(|input: (u8, u16, Vec<(u16, u8)>, &[u8])| {
         }
         let _ = decode_block(codec, &changed, reference, &mut decoded);
     }
+    let (mut encoded, mut decoded) = (vec![0; bytes.len()], vec![0; bytes.len()]);
+    if let Some(length) = encode_float28(bytes, &mut encoded) {
+        decode_block(Codec::Float28, &encoded[..length], None, &mut decoded).unwrap();
+        assert!(decoded == bytes);
+    }
     let reference = vec![selector; block_bytes.into()];
-    for codec in [Codec::Raw, Codec::Planes(format), Codec::Difference(format), Codec::Trimmed, Codec::Narrow] {
+    for codec in
+        [Codec::Raw, Codec::Planes(format), Codec::Difference(format), Codec::Trimmed, Codec::Narrow, Codec::Float28]
+    {
         let _ = decode_block(codec, bytes, Some(&reference), &mut reference.clone());
     }
 });

@@ -1,10 +1,10 @@
-//! Prints the ratio and one thread's speed: `measure_codec f32|bf16 BLOCK_BYTES RAW_FILE [RAW_REFERENCE]`.
+//! Prints the ratio and one thread's speed: `measure_codec f32|bf16|float28 BLOCK_BYTES RAW_FILE [RAW_REFERENCE]`.
 //!
 //! Each block counts with its fastest repetition, so it is in cache, as it is after a read or a decryption.
 
 use std::time::{Duration, Instant};
 
-use shardfold_codec::{Format, decode_block, encode_block};
+use shardfold_codec::{Codec, Format, decode_block, encode_block, encode_float28};
 
 const REPETITION_COUNT: usize = 4;
 
@@ -26,8 +26,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (mut encoded_bytes, mut encode_time, mut decode_time) = (0, Duration::ZERO, Duration::ZERO);
     for (index, block) in input.chunks(block_bytes).enumerate() {
         let reference = reference.as_ref().map(|bytes| &bytes[index * block_bytes..][..block.len()]);
-        encode_time += measure_fastest(|| _ = encode_block(block, format, reference, &mut buffer));
-        let (codec, encoded) = encode_block(block, format, reference, &mut buffer);
+        let (codec, encoded) = if arguments[1] == "float28" {
+            buffer.resize(block.len(), 0);
+            encode_time += measure_fastest(|| _ = encode_float28(block, &mut buffer));
+            encode_float28(block, &mut buffer).map_or((Codec::Raw, block), |length| (Codec::Float28, &buffer[..length]))
+        } else {
+            encode_time += measure_fastest(|| _ = encode_block(block, format, reference, &mut buffer));
+            encode_block(block, format, reference, &mut buffer)
+        };
         decode_time += measure_fastest(|| _ = decode_block(codec, encoded, reference, &mut decoded[..block.len()]));
         encoded_bytes += encoded.len();
         assert!(decoded[..block.len()] == *block, "block {index} differs");

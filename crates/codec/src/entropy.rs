@@ -92,7 +92,10 @@ impl Encoder<'_> {
         }
         let right_offset = left_count + left.leaf_count * GROUP_BYTES;
         let (left_source, right_source) = spare.split_at_mut(right_offset);
-        self.instructions.split_symbols(source, words, left_source, right_source);
+        // A symbol's leaf does not read its source.
+        if !matches!((left.kind, right.kind), (NodeKind::Symbol(_), NodeKind::Symbol(_))) {
+            self.instructions.split_symbols(source, words, left_source, right_source);
+        }
 
         words.iter_mut().for_each(|word| *word = word.to_le());
         let bitmap = &bytemuck::cast_slice(words)[..count.div_ceil(8)];
@@ -172,16 +175,27 @@ impl Decoder<'_, '_> {
         if bitmap.get(count / 8).is_some_and(|last| last >> (count % 8) != 0) {
             return Err(DecodeError("a bitmap has bits beyond its symbols"));
         }
+        // Both signs of an exponent are about equally frequent, so most leaves of floats come in pairs.
+        if let [left @ ..LEAF_TAG, right @ ..LEAF_TAG, ref rest @ ..] = **self.encoded {
+            *self.encoded = rest;
+            self.instructions.select_symbols(load_words(bitmap, self.words), [left, right], target);
+            return Ok(());
+        }
         let left_count = count - count_ones(bitmap);
         self.decode_node(left_count, depth + 1, spare, target)?;
         self.decode_node(count - left_count, depth + 1, &mut spare[left_count..], target)?;
-        let words = &mut self.words[..count.div_ceil(64)];
-        words.last_mut().into_iter().for_each(|word| *word = 0);
-        bytemuck::cast_slice_mut(words)[..bitmap.len()].copy_from_slice(bitmap);
-        words.iter_mut().for_each(|word| *word = u64::from_le(*word));
-        self.instructions.merge_symbols(words, spare, &spare[left_count..], target);
+        self.instructions.merge_symbols(load_words(bitmap, self.words), spare, &spare[left_count..], target);
         Ok(())
     }
+}
+
+/// Returns the prefix of `words` that holds `bitmap`.
+fn load_words<'a>(bitmap: &[u8], words: &'a mut [u64]) -> &'a [u64] {
+    let words = &mut words[..bitmap.len().div_ceil(8)];
+    words.last_mut().into_iter().for_each(|word| *word = 0);
+    bytemuck::cast_slice_mut(words)[..bitmap.len()].copy_from_slice(bitmap);
+    words.iter_mut().for_each(|word| *word = u64::from_le(*word));
+    words
 }
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512vpopcntdq+popcnt", "x86_64+avx2+popcnt"))]

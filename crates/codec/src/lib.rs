@@ -7,6 +7,7 @@ mod bit_stack;
 mod difference;
 mod entropy;
 mod fields;
+mod float28;
 mod huffman;
 mod instruction_set;
 mod microscaling;
@@ -22,6 +23,7 @@ use std::cell::RefCell;
 use serde::{Deserialize, Serialize};
 
 use crate::difference::Difference;
+pub use crate::float28::{Float28Decoder, encode_float28};
 pub use crate::narrow::{
     Span, SpanReader, UpdateDtype, compress_spans, decompress_spans, encode_spans, round_spans, select_lanes,
 };
@@ -62,6 +64,8 @@ pub enum Codec {
     /// The output of `encode_spans`, `compress_spans` or `select_lanes`. Only a round with a narrow `UpdateDtype` has it,
     /// which needs feature version 7.
     Narrow,
+    /// The output of `encode_float28`. Only uploads to an aggregator with feature version 7 have it.
+    Float28,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -147,7 +151,7 @@ pub fn decode_block(
 ) -> Result<(), DecodeError> {
     let value_bytes = match codec {
         Codec::Raw => 0,
-        Codec::Narrow => block.len(),
+        Codec::Narrow | Codec::Float28 => block.len(),
         _ => count_value_bytes(block.len()),
     };
     let reference = reference.filter(|bytes| bytes.len() == block.len()).ok_or(DecodeError("it needs a reference"));
@@ -157,6 +161,11 @@ pub fn decode_block(
         Codec::Raw => Ok(()),
         Codec::Narrow => {
             SpanReader::new(std::mem::take(&mut encoded), value_bytes).map(|mut spans| spans.read_bytes(values))
+        }
+        Codec::Float28 => {
+            let mut decoder = Float28Decoder::new(values.len());
+            decoder.decode_part(std::mem::take(&mut encoded), values)?;
+            decoder.check_completion()
         }
         Codec::Planes(format) => planes::decode_values(&mut encoded, format, scratch, values),
         Codec::Difference(format) => {

@@ -46,6 +46,11 @@ impl InstructionSet {
     pub fn merge_symbols(self, words: &[u64], left: &[u8], right: &[u8], symbols: &mut [u8]) {
         dispatch!(self, merge_symbols(words, left, right, symbols))
     }
+
+    /// Like `merge_symbols`, for sides that each repeat one symbol of `pair`.
+    pub fn select_symbols(self, words: &[u64], pair: [u8; 2], symbols: &mut [u8]) {
+        dispatch!(self, select_symbols(words, pair, symbols))
+    }
 }
 
 #[inline(always)]
@@ -86,6 +91,13 @@ fn merge_groups(
     }
 }
 
+#[inline(always)]
+fn select_groups(words: &[u64], symbols: &mut [u8], select_group: impl Fn(u64) -> Group) {
+    for (group, &word) in symbols.as_chunks_mut().0[..words.len()].iter_mut().zip(words) {
+        *group = select_group(word);
+    }
+}
+
 /// Needs only a shuffle of 16 bytes by indexes below 16.
 mod portable {
     use bytemuck::cast;
@@ -110,8 +122,8 @@ mod portable {
     /// Returns the bitmap's byte for the 8 symbols from `offset`, and their offsets on both sides.
     #[inline(always)]
     fn locate_octet(word: u64, offset: usize) -> (usize, [usize; 2]) {
-        let offsets = [!word, word].map(|bits| (bits % (1 << offset)).count_ones() as usize);
-        (usize::from((word >> offset) as u8), offsets)
+        let right_offset = (word % (1 << offset)).count_ones() as usize;
+        (usize::from((word >> offset) as u8), [offset - right_offset, right_offset])
     }
 
     #[inline(always)]
@@ -182,6 +194,11 @@ mod portable {
     pub fn merge_symbols(words: &[u64], left: &[u8], right: &[u8], symbols: &mut [u8]) {
         merge_groups(words, left, right, symbols, |word, sides, group| merge_octets(word, sides, group, shuffle_bytes))
     }
+
+    pub fn select_symbols(words: &[u64], [left, right]: [u8; 2], symbols: &mut [u8]) {
+        let select_octet = |mask: u8| std::array::from_fn(|lane| if mask & 1 << lane == 0 { left } else { right });
+        select_groups(words, symbols, |word| cast::<[[u8; 8]; 8], _>(word.to_le_bytes().map(select_octet)))
+    }
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -220,6 +237,21 @@ mod avx2 {
     pub fn merge_symbols(words: &[u64], left: &[u8], right: &[u8], symbols: &mut [u8]) {
         let shuffle = |bytes, indexes| cast(_mm_shuffle_epi8(cast(bytes), cast(indexes)));
         merge_groups(words, left, right, symbols, |word, sides, group| merge_octets(word, sides, group, shuffle))
+    }
+
+    #[target_feature(enable = "avx2")]
+    pub fn select_symbols(words: &[u64], pair: [u8; 2], symbols: &mut [u8]) {
+        let (left, right) = (_mm256_set1_epi8(pair[0] as i8), _mm256_set1_epi8(pair[1] as i8));
+        let bits = _mm256_set1_epi64x(0x8040_2010_0804_0201_u64 as i64);
+        let select_half = |masks: __m256i, first_index: u8| {
+            let indexes: [[u8; 8]; 4] = std::array::from_fn(|octet| [first_index + octet as u8; 8]);
+            let marks = _mm256_and_si256(_mm256_shuffle_epi8(masks, cast(indexes)), bits);
+            _mm256_blendv_epi8(left, right, _mm256_cmpeq_epi8(marks, bits))
+        };
+        select_groups(words, symbols, |word| {
+            let masks = _mm256_set1_epi64x(word as i64);
+            cast([select_half(masks, 0), select_half(masks, 4)])
+        })
     }
 }
 
@@ -260,6 +292,12 @@ mod avx512 {
             *group = cast(_mm512_mask_expand_epi8(unmarked, word, load_to_register(cast(*right))));
         })
     }
+
+    #[target_feature(enable = "avx512vbmi2")]
+    pub fn select_symbols(words: &[u64], pair: [u8; 2], symbols: &mut [u8]) {
+        let (left, right) = (_mm512_set1_epi8(pair[0] as i8), _mm512_set1_epi8(pair[1] as i8));
+        select_groups(words, symbols, |word| cast(_mm512_mask_blend_epi8(word, left, right)))
+    }
 }
 
 #[cfg(test)]
@@ -290,6 +328,9 @@ mod tests {
                 assert!(left.starts_with(&unmarked) && right.starts_with(&marked), "{instructions:?}, count={count}");
                 instructions.merge_symbols(&words, &left, &right, &mut merged);
                 assert_eq!(merged[..count], symbols[..count], "{instructions:?}");
+                instructions.select_symbols(&words, [3, 200], &mut merged);
+                let expected = symbols[..count].iter().map(|symbol| if members.contains(symbol) { &200 } else { &3 });
+                assert!(merged[..count].iter().eq(expected), "{instructions:?}");
             }
         }
     }

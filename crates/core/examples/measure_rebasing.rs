@@ -12,7 +12,7 @@ use shardfold_core::arithmetic::Weighting;
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
 use shardfold_core::input_block::{InputBlock, add_blocks};
 use shardfold_core::layout::{LaneType, Segment};
-use shardfold_core::rebase::{decode_summary, encode_summary, rebase_summaries, summarize_inputs};
+use shardfold_core::rebase::{Rebaser, decode_summary, encode_summary, summarize_inputs};
 
 const LANE_COUNT: usize = 32_768;
 const LANES: std::ops::Range<u64> = 0..LANE_COUNT as u64;
@@ -49,15 +49,19 @@ fn rebase_inputs(geometry: &Geometry, upstream: &[f32], inputs: &[(&[u8], Weight
         let summarize =
             || summarize_inputs(geometry, LANES, &mut inputs.clone(), guess_upstream, &mut words, &mut exponents);
         timer.time_stage("1 summarize", summarize).unwrap();
-        let encoded = timer.time_stage("2 encode summary", || encode_summary(&mut words, &exponents));
+        let encoded =
+            timer.time_stage("2 encode summary", || encode_summary(&words, &exponents, |parts| parts.concat()));
         timer.time_stage("3 decode summary", || decode_summary(&encoded, &mut words, &mut exponents)).unwrap();
         summaries.push((words, exponents));
         timer.time_stage("0 add, instead", || add_blocks(geometry, LANES, &mut expected, &mut inputs, false)).unwrap();
     }
-    let summaries =
-        Vec::from_iter(summaries.iter().map(|(words, exponents)| (&words[..], &exponents[..], SEGMENT_SITE_COUNT)));
     let (mut totals, mut masked_count) = (upstream.to_vec(), 0);
-    let results = timer.time_stage("4 rebase", || rebase_summaries(&mut totals, &summaries));
+    let results = timer.time_stage("4 rebase", || {
+        let mut rebaser = Rebaser::new(&mut totals);
+        Vec::from_iter(
+            summaries.iter().map(|(words, exponents)| rebaser.rebase_summary(words, exponents, SEGMENT_SITE_COUNT)),
+        )
+    });
     for (masked, inputs) in results.iter().zip(inputs.chunks(SEGMENT_SITE_COUNT)) {
         let resend_lanes = |&(bytes, weighting): &(&[u8], Weighting)| {
             // A site has just read and checked the block.

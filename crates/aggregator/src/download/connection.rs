@@ -307,7 +307,7 @@ impl<'a, S: SumSource> ReaderConnection<'a, S> {
     async fn read_block(&self, file: &Arc<SumReader>, range: Range<u64>) -> io::Result<Buffer> {
         let (pool, length) = (&self.downloads.block_pool, get_length(&range));
         let mut buffer = pool.take_buffer(length);
-        if file.try_read_cached(&mut buffer, range.start) {
+        if file.try_read_cached(buffer.get_bytes_mut(), range.start) {
             return Ok(buffer);
         }
         drop(buffer);

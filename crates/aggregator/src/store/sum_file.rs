@@ -216,9 +216,9 @@ impl SumReader {
     }
 
     /// Fills `buffer` and returns true if that needs no disk access.
-    pub fn try_read_cached(&self, buffer: &mut Buffer, offset: u64) -> bool {
-        let (length, flags) = (buffer.get_bytes().len(), rustix::io::ReadWriteFlags::NOWAIT);
-        let slices = &mut [io::IoSliceMut::new(buffer.get_bytes_mut())];
+    pub fn try_read_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let (length, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
+        let slices = &mut [io::IoSliceMut::new(buffer)];
         !self.is_direct && rustix::io::preadv2(&self.file, slices, HEADER_BYTES + offset, flags) == Ok(length)
     }
 

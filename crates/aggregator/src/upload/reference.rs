@@ -14,6 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use shardfold_core::fold::RowAddress;
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::{RoundId, SiteId, SliceIndex};
+use shardfold_core::pooled_buffer::PooledBuffer;
 use shardfold_core::protocol::assignment::Assignment;
 use shardfold_core::protocol::data::UploadCommand;
 use shardfold_core::protocol::download::compute_reference_checksum;
@@ -97,6 +98,21 @@ impl UploadReference {
     }
 }
 
+pub enum ReferenceBlock {
+    /// From the page cache, in a buffer that stays in the core's cache.
+    Cached(PooledBuffer),
+    Read(Buffer, #[expect(dead_code)] Option<OwnedSemaphorePermit>),
+}
+
+impl ReferenceBlock {
+    pub fn get_bytes(&self) -> &[u8] {
+        match self {
+            Self::Cached(buffer) => buffer,
+            Self::Read(buffer, _) => buffer.get_bytes(),
+        }
+    }
+}
+
 /// The decoder of one upload connection.
 pub struct UploadDecoder<'a> {
     reference: &'a UploadReference,
@@ -123,14 +139,14 @@ impl<'a> UploadDecoder<'a> {
             .then_some(UploadCommand::SetReference(round))
     }
 
-    /// Returns the reference's block in a buffer of `pool`, if it has the site's `checksum`. An error must end the connection.
+    /// Returns the reference's block, if it has the site's `checksum`. An error must end the connection.
     pub async fn load_reference(
         &self,
         row: RowAddress,
         checksum: u64,
         block_bytes: usize,
         pool: &BufferPool,
-    ) -> io::Result<(Buffer, Option<OwnedSemaphorePermit>)> {
+    ) -> io::Result<ReferenceBlock> {
         self.read_reference(row, checksum, block_bytes, pool).await.inspect_err(|error| self.record_failure(error))
     }
 
@@ -140,25 +156,29 @@ impl<'a> UploadDecoder<'a> {
         checksum: u64,
         block_bytes: usize,
         pool: &BufferPool,
-    ) -> io::Result<(Buffer, Option<OwnedSemaphorePermit>)> {
+    ) -> io::Result<ReferenceBlock> {
         let (file, offset) =
             self.reference.locate_block(row).ok_or_else(|| io::Error::other("the reference is not stored here"))?;
-        let (mut buffer, mut permit) = (pool.take_buffer(block_bytes), None);
-        if !file.get_reader()?.try_read_cached(&mut buffer, offset) {
+        let mut buffer = PooledBuffer::new(block_bytes);
+        let block = if file.get_reader()?.try_read_cached(&mut buffer, offset) {
+            ReferenceBlock::Cached(buffer)
+        } else {
             drop(buffer);
             let reading = async {
                 let permit = self.reference.read_permits.clone().acquire_owned().await.ok();
                 let mut buffer = pool.take_buffer(block_bytes);
-                let read_block = move || file.get_reader()?.read_at(&mut buffer, offset).map(|()| (buffer, permit));
+                let read_block = move || {
+                    file.get_reader()?.read_at(&mut buffer, offset).map(|()| ReferenceBlock::Read(buffer, permit))
+                };
                 tokio::task::spawn_blocking(read_block).await?
             };
             // Boxed, so that the rare wait does not enlarge the task of every connection.
-            (buffer, permit) = Box::pin(self.wait_budget.wait_for_read(reading)).await??;
-        }
-        if compute_reference_checksum(buffer.get_bytes()) != checksum {
+            Box::pin(self.wait_budget.wait_for_read(reading)).await??
+        };
+        if compute_reference_checksum(block.get_bytes()) != checksum {
             return Err(io::Error::other(format!("the site's reference differs in {row:?}")));
         }
-        Ok((buffer, permit))
+        Ok(block)
     }
 
     fn record_failure(&self, error: &io::Error) {

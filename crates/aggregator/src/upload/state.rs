@@ -141,6 +141,7 @@ impl Uploads {
     }
 
     pub fn choose_compression(&self) -> UploadCompression {
+        fail::fail_point!("aggregator-cpu-busy", |_| UploadCompression::Never);
         if !self.governor.permits_compression_on(|| self.threads.get_busy_time()) {
             UploadCompression::Never
         } else if self.ingress.is_limit_reached() {

@@ -19,6 +19,7 @@ use super::replies::{Reply, ReplyParser, build_protocol_error};
 use crate::budget::BATCH_BYTES;
 use crate::buffer::Block;
 use crate::dispatch::update_state;
+use crate::upload::reference::ReferenceBlock;
 use crate::upload::state::LiveRound;
 
 struct BatchReader<'a> {
@@ -114,7 +115,7 @@ impl Upload<'_> {
             let may_defer = pool.exceeds_cache() && !reader.lock().is_striped();
             let deliver_replies = |live: &mut LiveRound| {
                 if !live.stall_counts.is_empty()
-                    && replies.iter().any(|reply| matches!(reply, Reply::Payload(..) | Reply::Narrow(..)))
+                    && replies.iter().any(|reply| matches!(reply, Reply::Payload(..) | Reply::Stored(..)))
                 {
                     live.stall_counts.remove(&self.site);
                 }
@@ -135,7 +136,7 @@ impl Upload<'_> {
         let &mut Reply::Encoded(row, (codec, checksum), ref encoded, block_bytes) = reply else {
             return Ok(match *reply {
                 Reply::Payload(_, Payload::Block(ref block, _)) => Some([block.get_bytes().len(); 2].into()),
-                Reply::Narrow(_, _, wire_bytes, block_bytes) => Some((wire_bytes, block_bytes)),
+                Reply::Stored(_, _, wire_bytes, block_bytes) => Some((wire_bytes, block_bytes)),
                 _ => None,
             });
         };
@@ -144,7 +145,7 @@ impl Upload<'_> {
             Some(checksum) => Some(self.decoder.load_reference(row, checksum, block_bytes, &uploads.block_pool).await?),
             None => None,
         };
-        let reference = reference.as_ref().map(|(buffer, _)| buffer.get_bytes());
+        let reference = reference.as_ref().map(ReferenceBlock::get_bytes);
         let mut writer = BlockWriter::new(&uploads.block_pool, block_bytes);
         writer.decode_block(|output| Ok(decode_block(codec, encoded, reference, output)?))?;
         let wire_bytes = encoded.len();
@@ -156,7 +157,7 @@ impl Upload<'_> {
         let now = self.node.uploads.get_time();
         for reply in replies {
             match reply {
-                Reply::Payload(row, payload) | Reply::Narrow(row, payload, ..) => {
+                Reply::Payload(row, payload) | Reply::Stored(row, payload, ..) => {
                     if !fold.handle_payload(self.site, row, payload, now) {
                         return Err(build_protocol_error(format!("this payload of {row:?} was not requested next")));
                     }

@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use shardfold_codec::{Codec, SpanReader, decompress_spans};
+use shardfold_codec::{Codec, Float28Decoder, SpanReader, decompress_spans};
 use shardfold_core::digest::{ContentHashes, SliceProof};
 use shardfold_core::fold::{BlockDigests, Payload, RowAddress};
 use shardfold_core::geometry::{Geometry, get_length};
 use shardfold_core::ids::SliceIndex;
 use shardfold_core::pooled_buffer::PooledBuffer;
 use shardfold_core::protocol::data::UploadReply;
-use shardfold_transport::FrameDecoder;
+use shardfold_transport::{FrameDecoder, MAX_PLAINTEXT_BYTES};
 
 use super::block_writer::BlockWriter;
 use crate::buffer::{Block, Buffer, BufferPool};
@@ -22,8 +22,8 @@ pub enum Reply {
     Payload(RowAddress, Payload<Block>),
     /// The codec with the checksum of its reference, the encoded bytes, and the block's length.
     Encoded(RowAddress, (Codec, Option<u64>), Buffer, usize),
-    /// The block's length on the wire, and as float32.
-    Narrow(RowAddress, Payload<Block>, usize, usize),
+    /// A block in its stored form, with its length on the wire and without an encoding.
+    Stored(RowAddress, Payload<Block>, usize, usize),
     Proof(SliceIndex, SliceProof),
     ContentHashes(ContentHashes),
     Pong,
@@ -39,6 +39,8 @@ enum PartialPayload {
     Encoded(RowAddress, (Codec, Option<u64>), Buffer),
     /// A block in `Codec::Narrow`, which the pool keeps in that form.
     Narrow(RowAddress, BlockWriter),
+    /// It is decoded as it arrives. The last field is its length on the wire.
+    Float28(RowAddress, BlockWriter, Float28Decoder, usize),
     /// With their length on the wire, and decoded.
     Lanes(RowAddress, Vec<u8>, BlockDigests, [usize; 2]),
 }
@@ -131,6 +133,12 @@ impl<'a> ReplyParser<'a> {
                 let row = RowAddress { slice, block };
                 return Ok(Some(match codec {
                     Codec::Narrow => PartialPayload::Narrow(row, BlockWriter::new(self.pool, length)),
+                    Codec::Float28 if length == 0 => return Err(build_protocol_error("length=0 is no block".into())),
+                    Codec::Float28 => {
+                        let block_bytes = self.get_block_bytes(slice, block)?;
+                        let writer = BlockWriter::new(self.pool, block_bytes);
+                        PartialPayload::Float28(row, writer, Float28Decoder::new(block_bytes), length)
+                    }
                     _ => PartialPayload::Encoded(row, (codec, reference), self.pool.take_buffer(length)),
                 }));
             }
@@ -186,6 +194,16 @@ impl<'a> ReplyParser<'a> {
                 let block_bytes = self.get_block_bytes(*slice, blocks.start)?;
                 writer.insert(BlockWriter::new(self.pool, block_bytes)).append_bytes(bytes)
             }
+            PartialPayload::Float28(_, writer, decoder, wire_bytes) => {
+                let missing_count = *wire_bytes - self.filled_count;
+                let part = bytes.split_off(..length.min(missing_count)).expect("the length is clamped");
+                let mut decoded = PooledBuffer::new(Float28Decoder::count_max_output_bytes(MAX_PLAINTEXT_BYTES));
+                for part in part.chunks(MAX_PLAINTEXT_BYTES) {
+                    let decoded_count = decoder.decode_part(part, &mut decoded)?;
+                    writer.append_bytes(&mut &decoded[..decoded_count]);
+                }
+                part.len() == missing_count
+            }
             PartialPayload::Encoded(.., buffer) => fill_bytes(bytes, &mut buffer.get_bytes_mut()[self.filled_count..]),
             PartialPayload::Lanes(_, lanes, _, [length, _]) => {
                 lanes.extend_from_slice(bytes.split_off(..bytes.len().min(*length - lanes.len())).unwrap_or_default());
@@ -209,7 +227,12 @@ impl<'a> ReplyParser<'a> {
             PartialPayload::Narrow(row, writer) => {
                 let (block_bytes, wire_bytes) = (self.get_block_bytes(row.slice, row.block)?, writer.get_bytes().len());
                 let writer = self.expand_spans(writer, block_bytes)?;
-                replies.push(Reply::Narrow(row, writer.into_payload(row.block), wire_bytes, block_bytes));
+                replies.push(Reply::Stored(row, writer.into_payload(row.block), wire_bytes, block_bytes));
+            }
+            PartialPayload::Float28(row, writer, decoder, wire_bytes) => {
+                decoder.check_completion()?;
+                let block_bytes = writer.get_bytes().len();
+                replies.push(Reply::Stored(row, writer.into_payload(row.block), wire_bytes, block_bytes));
             }
             PartialPayload::Lanes(row, lanes, digests, [_, decoded_length]) => {
                 replies.push(Reply::Payload(row, Payload::Lanes(lanes, decoded_length, digests)));
@@ -237,8 +260,17 @@ mod tests {
         credit: u32,
         fragment_bytes: usize,
     ) -> io::Result<Vec<(u32, Vec<u8>)>> {
-        let (layout_id, segments) = (Default::default(), vec![Segment { lane_type: LaneType::F32, lane_count: 10 }]);
-        let vector = VectorSpec { layout_id, segments, slice_count: 1, block_lane_count: 4, is_output_f32: false };
+        parse_slice_stream((10, 4), messages, credit, fragment_bytes)
+    }
+
+    fn parse_slice_stream(
+        (lane_count, block_lane_count): (u64, u32),
+        messages: &[(UploadReply, &[u8])],
+        credit: u32,
+        fragment_bytes: usize,
+    ) -> io::Result<Vec<(u32, Vec<u8>)>> {
+        let (layout_id, segments) = (Default::default(), vec![Segment { lane_type: LaneType::F32, lane_count }]);
+        let vector = VectorSpec { layout_id, segments, slice_count: 1, block_lane_count, is_output_f32: false };
         let (pool, credit) = (BufferPool::new(PAGE_BYTES, 0), AtomicU32::new(credit));
         let mut parser = ReplyParser::new(Arc::new(Geometry::new(&vector, RoundKind::Average)), &pool, &credit);
         let (mut stream, mut replies) = (Vec::new(), Vec::new());
@@ -250,7 +282,9 @@ mod tests {
             parser.parse_bytes(fragment, &mut replies)?;
         }
         let get_payload = |reply| match reply {
-            Reply::Payload(row, Payload::Block(buffer, _)) => Some((row.block, buffer.get_bytes().to_vec())),
+            Reply::Payload(row, Payload::Block(buffer, _)) | Reply::Stored(row, Payload::Block(buffer, _), ..) => {
+                Some((row.block, buffer.get_bytes().to_vec()))
+            }
             Reply::Payload(row, Payload::Lanes(lanes, ..)) => Some((row.block, lanes)),
             _ => None,
         };
@@ -278,6 +312,25 @@ mod tests {
             .map(|(block, bytes)| (block, bytes.to_vec()));
         for fragment_bytes in 1..300 {
             assert_eq!(parse_stream(&messages, 4, fragment_bytes).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn decode_float28_from_fragments_and_refuse_a_wrong_length() {
+        let block = Vec::from_iter((1..=1000).flat_map(|index| (index as f32).to_le_bytes()));
+        let mut encoded = vec![0; block.len()];
+        let length = shardfold_codec::encode_float28(&block, &mut encoded).unwrap();
+        let parse_prefix = |length: usize, fragment_bytes| {
+            let (codec, payload) = (Codec::Float28, &encoded[..length]);
+            let reply =
+                UploadReply::EncodedBlock { slice: SLICE, block: 0, codec, length: length as u32, reference: None };
+            parse_slice_stream((1000, 1024), &[(reply, payload), (UploadReply::Pong, &[])], 1, fragment_bytes)
+        };
+        for fragment_bytes in [1, 500, 897, 5000] {
+            assert_eq!(parse_prefix(length, fragment_bytes).unwrap(), [(0, block.clone())]);
+            for wrong_length in [0, 897, length - 1, length + 1] {
+                assert_eq!(parse_prefix(wrong_length, fragment_bytes).unwrap_err().kind(), io::ErrorKind::InvalidData);
+            }
         }
     }
 

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 use std::time::Duration;
 
 use shardfold_core::error::{Error, ErrorCode};
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::protocol::data::{
     DataRequest, OPENING_ROUND_TRIP_COUNT, PING_INTERVAL_MS, UploadCommand, UploadCompression, UploadReply,
 };
@@ -20,7 +21,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
 use super::encoder::UploadEncoder;
-use super::payload::{ConnectionResult, Disconnect, PayloadSender};
+use super::payload::{Compressor, ConnectionResult, Disconnect, PayloadSender};
 use super::prepare::count_update_bytes;
 use super::session::Session;
 use crate::dialer::MAX_DATA_MESSAGE_BYTES;
@@ -201,12 +202,13 @@ async fn serve_connection(
     // Commands are read while blocks are sent, so that pings prove liveness even behind a long queue of credit.
     let (sender, receiver) = mpsc::unbounded_channel();
     let block_bytes = session.update.geometry.get_max_block_bytes() as u64;
+    let accepts_float28 = reader.get_peer_hello().is_some_and(|hello| hello.feature_version >= FeatureVersion::V7);
     let reading = read_commands(&mut reader, sender, liveness, detector, block_bytes);
     let limiter = &if is_relayed { RateLimiter::new(None) } else { session.limiter.clone() };
     tokio::pin!(reading);
     tokio::select! {
         result = &mut reading => result,
-        result = handle_commands(session, limiter, &mut writer, receiver, liveness) => match result {
+        result = handle_commands(session, limiter, &mut writer, receiver, liveness, accepts_float28) => match result {
             // A write fails when the aggregator has closed the connection, and its reason may still be unread.
             // It also fails at the TLS key's record limit, and the aggregator's pings then keep `reading` alive.
             Err(Disconnect::Network(error)) => timeout(CLOSE_REASON_TIMEOUT, reading).await.unwrap_or(Err(error.into())),
@@ -262,6 +264,7 @@ async fn handle_commands(
     writer: &mut FrameWriter,
     mut commands: mpsc::UnboundedReceiver<UploadCommand>,
     liveness: &Liveness,
+    accepts_float28: bool,
 ) -> ConnectionResult<Infallible> {
     let geometry = &session.update.geometry;
     let (mut compression, mut encoder) = (UploadCompression::default(), UploadEncoder::default());
@@ -276,9 +279,9 @@ async fn handle_commands(
                 let end = first_block + block_count;
                 for start in (first_block..end).step_by(run_length) {
                     let blocks = start..end.min(start + run_length as u32);
-                    let encoder = sender.is_compression_due(compression).then_some(&mut encoder);
-                    if encoder.is_some() || !session.update.offer.update_dtype.is_f32() {
-                        sender.send_encoded_blocks(encoder, slice, blocks).await?;
+                    let compressor = sender.choose_compressor(compression, accepts_float28, &mut encoder);
+                    if !matches!(compressor, Compressor::None) || !session.update.offer.update_dtype.is_f32() {
+                        sender.send_encoded_blocks(compressor, slice, blocks).await?;
                     } else {
                         sender.send_blocks(slice, blocks, start + (run_length as u32) < end).await?;
                     }

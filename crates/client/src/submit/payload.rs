@@ -5,10 +5,11 @@ use std::io;
 use std::ops::Range;
 use std::time::Instant;
 
-use shardfold_codec::{Codec, Format, compress_spans, select_lanes};
+use shardfold_codec::{Codec, Format, compress_spans, encode_float28, select_lanes};
 use shardfold_core::digest::{SliceChecksum, SliceProof, hash_block};
 use shardfold_core::error::Error;
 use shardfold_core::ids::SliceIndex;
+use shardfold_core::pooled_buffer::PooledBuffer;
 use shardfold_core::protocol::data::{UploadCompression, UploadReply};
 use shardfold_core::rebase::LaneMask;
 use shardfold_transport::{FrameWriter, LinkMeter, MAX_PLAINTEXT_BYTES, RateLimiter, read_tcp_info};
@@ -59,6 +60,14 @@ impl From<io::Error> for Disconnect {
 
 pub(super) type ConnectionResult<T> = Result<T, Disconnect>;
 
+/// How a run of blocks is compressed.
+pub(super) enum Compressor<'a> {
+    None,
+    /// It saves more CPU time at both ends than it takes.
+    Float28,
+    Smallest(&'a mut UploadEncoder),
+}
+
 /// Small replies are queued until they fill a chunk. Otherwise each would cost a packet and a turn at the rate limiter.
 pub(super) struct PayloadSender<'a> {
     pub writer: &'a mut FrameWriter,
@@ -80,15 +89,24 @@ impl<'a> PayloadSender<'a> {
         Self { writer, chunk_bytes, session, limiter, queued_bytes: 0, prepaid_bytes: 0, link: LinkMeter::default() }
     }
 
-    pub fn is_compression_due(&self, compression: UploadCompression) -> bool {
-        let is_link_slow = || match compression {
-            UploadCompression::Never => false,
-            UploadCompression::OnSlowLink => {
-                self.limiter.is_limit_reached() || self.link.is_path_slower_than_codec(self.writer)
+    pub fn choose_compressor<'b>(
+        &self,
+        compression: UploadCompression,
+        accepts_float28: bool,
+        encoder: &'b mut UploadEncoder,
+    ) -> Compressor<'b> {
+        let is_link_slow = || self.limiter.is_limit_reached() || self.link.is_path_slower_than_codec(self.writer);
+        match compression {
+            _ if self.session.options.is_uncompressed => Compressor::None,
+            UploadCompression::OnSlowLink if !is_link_slow() => Compressor::None,
+            UploadCompression::OnSlowLink | UploadCompression::Always
+                if self.session.governor.permits_compression() =>
+            {
+                Compressor::Smallest(encoder)
             }
-            UploadCompression::Always => true,
-        };
-        !self.session.options.is_uncompressed && is_link_slow() && self.session.governor.permits_compression()
+            _ if accepts_float28 => Compressor::Float28,
+            _ => Compressor::None,
+        }
     }
 
     fn record_payload(&mut self, payload_bytes: u64, wire_bytes: usize) {
@@ -150,10 +168,10 @@ impl<'a> PayloadSender<'a> {
         Ok(())
     }
 
-    /// Sends each block in its stored form, which is compressed if there is an `encoder` and that is shorter.
+    /// Sends each block in its stored form, or compressed by `compressor` if that is shorter.
     pub async fn send_encoded_blocks(
         &mut self,
-        mut encoder: Option<&mut UploadEncoder>,
+        mut compressor: Compressor<'_>,
         slice: SliceIndex,
         blocks: Range<u32>,
     ) -> ConnectionResult<()> {
@@ -163,27 +181,35 @@ impl<'a> PayloadSender<'a> {
         for block in blocks {
             let Block { values: bytes, narrow_bytes } = self.check_block(&mut buffer, slice, block).await?;
             let (started_at, wait) = (Instant::now(), self.session.begin_local_wait());
-            let coding = match (narrow_bytes, &mut encoder) {
-                (Some(narrow_bytes), encoder) => {
-                    encoded = encoder.as_ref().and_then(|_| compress_spans(&narrow_bytes)).unwrap_or(narrow_bytes);
-                    (Codec::Narrow, None)
+            let mut packed;
+            let ((codec, reference), wire_bytes) = match (narrow_bytes, &mut compressor) {
+                (Some(narrow_bytes), compressor) => {
+                    let is_compressed = matches!(compressor, Compressor::Smallest(_));
+                    encoded = is_compressed.then(|| compress_spans(&narrow_bytes)).flatten().unwrap_or(narrow_bytes);
+                    ((Codec::Narrow, None), &encoded[..])
                 }
-                (None, Some(encoder)) => {
+                (None, Compressor::Smallest(encoder)) => {
                     let lanes = geometry.get_block_lanes(slice, block);
                     let longest_run = geometry.iterate_runs(lanes.clone()).max_by_key(|run| run.lane_count);
                     let format = longest_run.map_or(Format::F32, |run| run.lane_type.get_codec_format());
                     encoded.clear();
-                    encoder.encode_block(bytes, geometry.get_input_range(lanes).start, format, &mut encoded).await
+                    let offset = geometry.get_input_range(lanes).start;
+                    (encoder.encode_block(bytes, offset, format, &mut encoded).await, &encoded[..])
                 }
-                (None, None) => (Codec::Raw, None),
+                (None, Compressor::Float28) => {
+                    packed = PooledBuffer::new(bytes.len());
+                    let length = encode_float28(bytes, &mut packed);
+                    length.map_or(((Codec::Raw, None), bytes), |length| ((Codec::Float28, None), &packed[..length]))
+                }
+                (None, Compressor::None) => ((Codec::Raw, None), bytes),
             };
             drop(wait);
             self.link.record_codec_time(started_at.elapsed());
-            let (reply, wire_bytes) = match coding {
-                (Codec::Raw, _) => (UploadReply::Blocks { slice, first_block: block, block_count: 1 }, bytes),
-                (codec, reference) => (
-                    UploadReply::EncodedBlock { slice, block, codec, length: encoded.len() as u32, reference },
-                    &encoded[..],
+            let (reply, wire_bytes) = match codec {
+                Codec::Raw => (UploadReply::Blocks { slice, first_block: block, block_count: 1 }, bytes),
+                _ => (
+                    UploadReply::EncodedBlock { slice, block, codec, length: wire_bytes.len() as u32, reference },
+                    wire_bytes,
                 ),
             };
             self.send_reply(&reply, wire_bytes, bytes.len()).await?;

@@ -17,7 +17,8 @@ use crate::digest::{Digest, SliceChecksum, hash_block};
 use crate::geometry::{Geometry, get_length};
 use crate::ids::SiteId;
 use crate::input_block::{InputBlock, add_blocks};
-use crate::rebase::{MaskedSummary, decode_summary, encode_summary, rebase_summaries, summarize_inputs};
+use crate::pooled_buffer::PooledBuffer;
+use crate::rebase::{MaskedSummary, Rebaser, decode_summary, encode_summary, summarize_inputs};
 
 /// See `summarize_inputs`.
 type UpstreamEstimator<'a> = dyn FnMut(usize, &[f32], &[f32], &mut [f32]) + 'a;
@@ -158,29 +159,35 @@ pub(super) enum Failure {
     Disk,
 }
 
-fn copy_to_buffer<B: BlockBuffer>(bytes: &[u8], allocate: impl Fn(usize) -> B) -> B {
-    let mut buffer = allocate(bytes.len());
-    buffer.get_bytes_mut().copy_from_slice(bytes);
-    buffer
+/// Returns a buffer of `length` bytes with `parts` and then zeros, and `length`.
+fn copy_to_buffer<B: BlockBuffer>(parts: &[&[u8]], length: usize, allocate: impl Fn(usize) -> B) -> (B, usize) {
+    let mut buffer = allocate(length);
+    let mut unfilled = buffer.get_bytes_mut();
+    for part in parts {
+        unfilled.split_off_mut(..part.len()).expect("length covers the parts").copy_from_slice(part);
+    }
+    unfilled.fill(0);
+    (buffer, length)
 }
 
-/// Returns the words and the exponents, unless a source is unreadable or malformed. It holds two buffers at most.
-fn load_summary<B: BlockBuffer>(
-    sources: Vec<Source<B>>,
-    lane_count: usize,
-    allocate: impl Fn(usize) -> B,
-) -> Option<[B; 2]> {
-    let (mut words, mut exponents);
-    match &sources[..] {
-        [Source::Loaded(words), Source::Loaded(exponents)] => return Some([words.clone(), exponents.clone()]),
+/// Returns buffers in the core's cache for a summary's words and exponents.
+fn allocate_summary(lane_count: usize) -> [PooledBuffer; 2] {
+    [4 * lane_count, lane_count].map(PooledBuffer::new)
+}
+
+/// Returns the words and the exponents, unless a source is unreadable or malformed.
+fn load_summary<'a, B: BlockBuffer>(
+    sources: &'a [Source<B>],
+    [words, exponents]: &'a mut [PooledBuffer; 2],
+) -> Option<[&'a [u8]; 2]> {
+    match sources {
+        [Source::Loaded(words), Source::Loaded(exponents)] => Some([words.get_bytes(), exponents.get_bytes()]),
         [Source::Loaded(encoded)] => {
-            (words, exponents) = (allocate(4 * lane_count), vec![0; lane_count]);
-            decode_summary(encoded.get_bytes(), bytemuck::cast_slice_mut(words.get_bytes_mut()), &mut exponents)?;
+            decode_summary(encoded.get_bytes(), bytemuck::cast_slice_mut(words), exponents)?;
+            Some([words, exponents])
         }
-        _ => return None,
+        _ => None,
     }
-    drop(sources);
-    Some([words, copy_to_buffer(&exponents, allocate)])
 }
 
 impl<B: BlockBuffer> Source<B> {
@@ -300,8 +307,8 @@ impl<B: BlockBuffer> FoldJob<B> {
         allocate: impl Fn(usize) -> B,
     ) -> Result<Summary<B>, BadInput> {
         let lane_count = get_length(&lanes);
-        let mut buffers = [4 * lane_count, lane_count].map(|length| (allocate(length), length));
-        let [words, exponents] = buffers.each_mut().map(|(buffer, _)| buffer.get_bytes_mut());
+        let mut buffers = allocate_summary(lane_count);
+        let [words, exponents] = buffers.each_mut().map(|buffer| &mut **buffer);
         let mut inputs = self.open_inputs(geometry, &lanes)?;
         let mut summarize = |estimate_upstream: &mut UpstreamEstimator| {
             summarize_inputs(
@@ -335,13 +342,14 @@ impl<B: BlockBuffer> FoldJob<B> {
         let content_hashes = (self.inputs.iter().zip(input_digests))
             .filter_map(|(input, digests)| Some((input.site, digests.content_hash?)))
             .collect();
-        let mut encoded = encode_summary(bytemuck::cast_slice_mut(words), exponents);
-        let mut buffers = Vec::from(buffers);
-        if encoded.len() <= 4 * lane_count {
-            encoded.resize(encoded.len().next_multiple_of(compute_page_bytes(geometry)), 0);
-            buffers.clear();
-            buffers.push((copy_to_buffer(&encoded, allocate), encoded.len()));
-        }
+        let buffers = encode_summary(bytemuck::cast_slice(words), exponents, |parts| {
+            let length: usize = parts.iter().map(|part| part.len()).sum();
+            if length <= words.len() {
+                vec![copy_to_buffer(&parts, length.next_multiple_of(compute_page_bytes(geometry)), allocate)]
+            } else {
+                [&*words, exponents].map(|part| copy_to_buffer(&[part], part.len(), &allocate)).into()
+            }
+        });
         Ok(Summary { buffers, checksum, content_hashes, masked_fraction })
     }
 
@@ -410,18 +418,13 @@ impl<B: BlockBuffer> FoldJob<B> {
                 Detail::Added { segment, inputs, masked_fraction }
             }
             Operation::Rebase(sources) => {
-                let (mut summaries, mut checksums) = (Vec::new(), Vec::new());
-                let loaded = sources
-                    .into_iter()
-                    .map(|(segment, sources)| Some((segment, load_summary(sources, get_length(&lanes), &allocate)?)));
-                let loaded: Vec<_> = loaded.collect::<Option<_>>().ok_or(Failure::Summary)?;
-                for (segment, [words, exponents]) in &loaded {
-                    let (words, exponents) = (words.get_bytes(), exponents.get_bytes());
-                    summaries.push((bytemuck::cast_slice(words), exponents, segment.sites.len()));
-                    checksums.push((segment.clone(), self.compute_summary_checksum(words, exponents)));
-                }
-                let results = rebase_summaries(totals, &summaries).into_iter().zip(checksums);
-                Detail::Rebased(results.map(|(masked, (segment, checksum))| (segment, masked, checksum)).collect())
+                let (mut buffers, mut rebaser) = (allocate_summary(totals.len()), Rebaser::new(totals));
+                let rebase_summary = |(segment, sources): (Segment, Vec<_>)| {
+                    let [words, exponents] = load_summary(&sources, &mut buffers)?;
+                    let masked = rebaser.rebase_summary(bytemuck::cast_slice(words), exponents, segment.sites.len());
+                    Some((segment, masked, self.compute_summary_checksum(words, exponents)))
+                };
+                Detail::Rebased(sources.into_iter().map(rebase_summary).collect::<Option<_>>().ok_or(Failure::Summary)?)
             }
             Operation::AddLanes(segment, masked, inputs, _) => {
                 if !masked.add_packed_lanes(geometry, lanes, totals, &inputs) {

@@ -92,7 +92,7 @@ pub enum UploadCommand {
 /// When an aggregator takes `EncodedBlock` instead of `Blocks`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UploadCompression {
-    /// The aggregator has no CPU time to spare.
+    /// The aggregator has no CPU time to spare. From feature version 7 on, it takes `Codec::Float28` even then.
     #[default]
     Never,
     OnSlowLink,

@@ -46,17 +46,32 @@ fn hash_words(words: &[u32]) -> blake3::Hash {
     blake3::hash(bytemuck::cast_slice(words))
 }
 
-/// Adds consecutive summaries, each given as words, exponents and its count of inputs, to the lanes of `totals` that no
-/// mask has. All masks are known at once, so their inputs take one round trip together. The caller then calls
-/// `add_packed_lanes` on the results in order.
-pub fn rebase_summaries(totals: &mut [f32], summaries: &[(&[u32], &[u8], usize)]) -> Vec<MaskedSummary> {
-    // A lane with an error waits for the inputs of a mask. Its total stays that before the mask's segment.
-    let (mut estimates, mut errors) = (totals.to_vec(), vec![0.0; totals.len()]);
-    let mut flags = [(); 2].map(|()| vec![0; totals.len().next_multiple_of(8)]);
-    let rebase_summary = |&(words, exponents, input_count): &(&[u32], &[u8], usize)| {
+/// Adds consecutive summaries to the lanes of the totals that no mask has. All masks are known at once, so their inputs
+/// take one round trip together. The caller then calls `add_packed_lanes` on the results in order.
+pub struct Rebaser<'a> {
+    /// A lane with an error waits for the inputs of a mask. Its total stays that before the mask's segment.
+    totals: &'a mut [f32],
+    estimates: PooledBuffer,
+    errors: PooledBuffer,
+}
+
+impl<'a> Rebaser<'a> {
+    pub fn new(totals: &'a mut [f32]) -> Self {
+        let [mut estimates, mut errors] = [(); 2].map(|()| PooledBuffer::new(size_of_val(totals)));
+        estimates.get_floats_mut().copy_from_slice(totals);
+        errors.fill(0);
+        Self { totals, estimates, errors }
+    }
+
+    /// The summary is that of `input_count` inputs.
+    pub fn rebase_summary(&mut self, words: &[u32], exponents: &[u8], input_count: usize) -> MaskedSummary {
+        let lane_count = self.totals.len();
+        let mut flags = [(); 2].map(|()| PooledBuffer::new(lane_count.next_multiple_of(8)));
+        flags.iter_mut().for_each(|flags| flags[lane_count..].fill(0));
         let [masked, deferred] = &mut flags;
-        rebase_intervals(totals, &mut estimates, &mut errors, (words, exponents, input_count as f32), masked, deferred);
-        let [mask, deferred] = [masked, deferred].map(|flags| LaneMask::from_flags(flags));
+        let (estimates, errors) = (self.estimates.get_floats_mut(), self.errors.get_floats_mut());
+        rebase_intervals(self.totals, estimates, errors, (words, exponents, input_count as f32), masked, deferred);
+        let [mask, deferred] = flags.map(|flags| LaneMask::from_flags(&flags));
         let (selected, deferred_summaries) =
             (SelectedSummaries::new(&mask, words, exponents), SelectedSummaries::new(&deferred, words, exponents));
         MaskedSummary {
@@ -65,8 +80,7 @@ pub fn rebase_summaries(totals: &mut [f32], summaries: &[(&[u32], &[u8], usize)]
             word_hash: hash_words(&selected.words),
             deferred: (!deferred_summaries.words.is_empty()).then_some((deferred, deferred_summaries)),
         }
-    };
-    summaries.iter().map(rebase_summary).collect()
+    }
 }
 
 impl MaskedSummary {

@@ -33,7 +33,8 @@ impl Format for Float32 {
 
 const OVERSHOOT_BITS: u32 = 7;
 const MAX_OVERSHOOT: u32 = (1 << OVERSHOOT_BITS) - 1;
-pub(super) const INCREMENT_SHIFT: u32 = OVERSHOOT_BITS + 2;
+const INCREMENT_BITS: u32 = 23;
+const DISTANCE_SHIFT: u32 = INCREMENT_BITS + OVERSHOOT_BITS;
 /// The exponent of subnormals. It marks a lane that cannot be rebased.
 pub(super) const UNUSABLE_EXPONENT: u32 = 0;
 /// An odd accumulator's increments are within 1 ULP of an even one's, and a value on a binade's edge may have been
@@ -48,12 +49,13 @@ pub(super) struct Trajectory {
     /// The extremes of `even` as unsigned integers, so a negative value shows in `maximum`.
     pub minimum: u32,
     pub maximum: u32,
-    /// Nonzero once a term was.
+    /// The terms' bits. It has more than the sign once a term was nonzero.
     pub term_bits: u32,
 }
 
-/// From the top, `word` has the even accumulator's signed increment in ULPs (23 bits), the odd accumulator's final
-/// distance from it (2 bits), and how far the trajectory went beyond its two ends (7 bits).
+/// From the bottom, `word` has the even accumulator's signed increment in ULPs (23 bits), how far the trajectory went
+/// beyond its two ends (7 bits), and the odd accumulator's final distance from the even one (2 bits). The increment's low
+/// 16 bits are uniform. In bytes of their own, the codec copies them.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LaneSummary {
     pub word: u32,
@@ -76,7 +78,7 @@ impl Trajectory {
     #[inline(always)]
     pub fn add_term<F: Format>(self, term: u32) -> Self {
         let (even, odd) = (F::add_values(self.even, term), F::add_values(self.odd, term));
-        let term_bits = self.term_bits | term & !F::SIGN_MASK;
+        let term_bits = self.term_bits | term;
         Self { even, odd, minimum: self.minimum.min(even), maximum: self.maximum.max(even), term_bits }
     }
 
@@ -90,19 +92,41 @@ impl Trajectory {
         let is_usable = (maximum.wrapping_add(MARGIN_ULP_COUNT) >> F::FRACTION_BITS == exponent)
             & (exponent < F::UNCHANGED_EXPONENT)
             & (overshoot <= MAX_OVERSHOOT);
-        let word = even.wrapping_sub(anchor) << INCREMENT_SHIFT | odd.wrapping_sub(even) << OVERSHOOT_BITS | overshoot;
+        let increment = even.wrapping_sub(anchor) % (1 << INCREMENT_BITS);
+        let word = odd.wrapping_sub(even) << DISTANCE_SHIFT | overshoot << INCREMENT_BITS | increment;
         let exponent = if is_usable { exponent } else { UNUSABLE_EXPONENT };
-        LaneSummary { word, exponent: if term_bits == 0 { F::UNCHANGED_EXPONENT } else { exponent } as u8 }
+        LaneSummary {
+            word,
+            exponent: if term_bits & !F::SIGN_MASK == 0 { F::UNCHANGED_EXPONENT } else { exponent } as u8,
+        }
     }
 }
 
 impl LaneSummary {
+    #[inline(always)]
+    fn get_increment(self) -> i32 {
+        (self.word as i32) << (32 - INCREMENT_BITS) >> (32 - INCREMENT_BITS)
+    }
+
     /// Returns whether every float32 upstream within `error` of `estimate` is rebased exactly.
     #[inline(always)]
     pub fn can_rebase_estimate(self, estimate: f32, error: f32) -> bool {
-        let (low, high) = ((estimate - error).to_bits(), (estimate + error).to_bits());
-        let has_one_sign = (low ^ high) & Float32::SIGN_MASK == 0;
-        has_one_sign & self.rebase::<Float32>(low).1 & self.rebase::<Float32>(high).1
+        let magnitudes = [estimate.abs() - error, estimate.abs() + error].map(f32::to_bits);
+        self.can_rebase_magnitudes::<Float32>(estimate.to_bits(), magnitudes)
+    }
+
+    /// Returns whether every upstream with the sign of `upstream` and a magnitude from `low` to `high` is rebased exactly.
+    #[inline(always)]
+    fn can_rebase_magnitudes<F: Format>(self, upstream: u32, [low, high]: [u32; 2]) -> bool {
+        let (exponent, increment) = (u32::from(self.exponent), orient_increment::<F>(upstream, self.get_increment()));
+        let overshoot = self.word >> INCREMENT_BITS & MAX_OVERSHOOT;
+        let margin = (overshoot << F::OVERSHOOT_SHIFT).wrapping_add(MARGIN_ULP_COUNT) as i32;
+        let start = (exponent << F::FRACTION_BITS) as i32;
+        let min_bits = start.wrapping_add(margin).wrapping_sub(increment.min(0));
+        let max_bits = (start | F::FRACTION_MASK as i32).wrapping_sub(margin).wrapping_sub(increment.max(0));
+        // A negative `low` is a negative integer. A NaN fails one of the comparisons, whatever its sign.
+        let is_inside = (low as i32 >= min_bits) & (high <= max_bits as u32);
+        ((exponent != UNUSABLE_EXPONENT) & is_inside) | (exponent == F::UNCHANGED_EXPONENT)
     }
 
     /// Returns the estimate of the sum after `term_count` terms, not all zero, and its error, which is positive.
@@ -112,7 +136,7 @@ impl LaneSummary {
         // No partial sum of the terms exceeds `binade`. The summary and the true sum each round every term once, and
         // this function rounds twice more.
         let rounding = (term_count + 2.0) * f32::EPSILON * (estimate.abs() + error + 2.0 * binade);
-        let increment = (self.word as i32 >> INCREMENT_SHIFT) as f32 * f32::EPSILON * binade;
+        let increment = self.get_increment() as f32 * f32::EPSILON * binade;
         let is_unusable = u32::from(self.exponent) == UNUSABLE_EXPONENT;
         (estimate + increment, if is_unusable { f32::INFINITY } else { error + rounding })
     }
@@ -120,18 +144,15 @@ impl LaneSummary {
     /// Returns the sum of `upstream`, which is not -0.0, and the terms, with whether that sum is the sequential one.
     #[inline(always)]
     pub fn rebase<F: Format>(self, upstream: u32) -> (u32, bool) {
-        let (word, exponent) = (self.word, u32::from(self.exponent));
-        let even_increment = word as i32 >> INCREMENT_SHIFT;
-        let odd_correction = ((word >> OVERSHOOT_BITS & 3) as i32).wrapping_sub(1);
-        let increment = even_increment.wrapping_add(if upstream & 1 == 1 { odd_correction } else { 0 });
-        // The bits hold a magnitude, which falls when a negative value rises.
-        let orient = |ulp_count: i32| if upstream & F::SIGN_MASK == 0 { ulp_count } else { ulp_count.wrapping_neg() };
-        let margin = ((word & MAX_OVERSHOOT) << F::OVERSHOOT_SHIFT).wrapping_add(MARGIN_ULP_COUNT) as i32;
-        let start = (upstream & F::FRACTION_MASK) as i32;
-        let end = start.wrapping_add(orient(even_increment));
-        let is_inside = (start.min(end) >= margin) & (start.max(end).wrapping_add(margin) <= F::FRACTION_MASK as i32);
-        let is_same_binade = (exponent != UNUSABLE_EXPONENT) & (exponent == get_exponent::<F>(upstream));
-        let is_exact = (is_same_binade & is_inside) | (exponent == F::UNCHANGED_EXPONENT);
-        (upstream.wrapping_add_signed(orient(increment)), is_exact)
+        let odd_correction = ((self.word >> DISTANCE_SHIFT) as i32).wrapping_sub(1);
+        let increment = self.get_increment().wrapping_add(if upstream & 1 == 1 { odd_correction } else { 0 });
+        let is_exact = self.can_rebase_magnitudes::<F>(upstream, [upstream & !F::SIGN_MASK; 2]);
+        (upstream.wrapping_add_signed(orient_increment::<F>(upstream, increment)), is_exact)
     }
+}
+
+/// The bits hold a magnitude, which falls when a negative value rises.
+#[inline(always)]
+fn orient_increment<F: Format>(upstream: u32, ulp_count: i32) -> i32 {
+    if upstream & F::SIGN_MASK == 0 { ulp_count } else { ulp_count.wrapping_neg() }
 }

@@ -13,7 +13,7 @@ mod summarize;
 #[cfg(test)]
 mod tests;
 
-pub use self::apply::{MaskedSummary, rebase_summaries};
+pub use self::apply::{MaskedSummary, Rebaser};
 pub use self::encoding::{decode_summary, encode_summary};
 pub use self::mask::LaneMask;
 pub use self::summarize::summarize_inputs;

@@ -8,8 +8,8 @@ use crate::geometry::Geometry;
 use crate::input_block::{InputBlock, TILE_LANE_COUNT, add_tile};
 use crate::pooled_buffer::PooledBuffer;
 
-/// The trajectories of this many lanes stay in vector registers.
-const REGISTER_LANE_COUNT: usize = 32;
+/// The trajectories of this many lanes stay in the registers of AVX-512, and half as many in those of AVX2.
+const MAX_REGISTER_LANE_COUNT: usize = 32;
 
 /// Writes the summary of `inputs`, which are in fold order. Copied lanes count as unchanged, so
 /// the round's lowest site must not be among them.
@@ -54,15 +54,30 @@ pub(super) fn add_terms(terms: &[f32], sums: &mut [f32]) {
 /// A lane that cannot be rebased gets the sum of its terms as its word, against which its resent inputs are checked.
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
 pub(super) fn summarize_terms(terms: &[f32], sums: &[f32], guesses: &[f32], words: &mut [u32], exponents: &mut [u8]) {
-    let Some(last_start) = words.len().checked_sub(REGISTER_LANE_COUNT) else {
-        for start in 0..words.len() {
-            summarize_lanes::<1>(start, terms, sums, guesses, words, exponents);
-        }
-        return;
-    };
-    // The last range overlaps the one before it.
-    for start in (0..words.len()).step_by(REGISTER_LANE_COUNT) {
-        summarize_lanes::<REGISTER_LANE_COUNT>(start.min(last_start), terms, sums, guesses, words, exponents);
+    // A loop that narrows the exponents too does not vectorize well.
+    let mut wide_exponents = PooledBuffer::new(size_of_val(words));
+    let wide_exponents: &mut [u32] = bytemuck::cast_slice_mut(&mut wide_exponents);
+    if words.len() < MAX_REGISTER_LANE_COUNT {
+        summarize_ranges::<1>(terms, sums, guesses, words, wide_exponents);
+    } else if multiversion::target::target_cfg_f!(target_feature = "avx512f") {
+        summarize_ranges::<MAX_REGISTER_LANE_COUNT>(terms, sums, guesses, words, wide_exponents);
+    } else {
+        summarize_ranges::<{ MAX_REGISTER_LANE_COUNT / 2 }>(terms, sums, guesses, words, wide_exponents);
+    }
+    exponents.iter_mut().zip(wide_exponents).for_each(|(exponent, wide)| *exponent = *wide as u8);
+}
+
+/// `words` has at least `COUNT` lanes. The last range of that many overlaps the one before it.
+#[inline(always)]
+fn summarize_ranges<const COUNT: usize>(
+    terms: &[f32],
+    sums: &[f32],
+    guesses: &[f32],
+    words: &mut [u32],
+    exponents: &mut [u32],
+) {
+    for start in (0..words.len()).step_by(COUNT) {
+        summarize_lanes::<COUNT>(start.min(words.len() - COUNT), terms, sums, guesses, words, exponents);
     }
 }
 
@@ -74,9 +89,9 @@ fn summarize_lanes<const COUNT: usize>(
     sums: &[f32],
     guesses: &[f32],
     words: &mut [u32],
-    exponents: &mut [u8],
+    exponents: &mut [u32],
 ) {
-    let rows = terms.chunks_exact(words.len());
+    let (mut rows, row_length) = (&terms[start..], words.len());
     let (sums, guesses) = (&sums[start..][..COUNT], &guesses[start..][..COUNT]);
     let (words, exponents) = (&mut words[start..][..COUNT], &mut exponents[start..][..COUNT]);
     let (mut even, mut odd, mut minimum, mut maximum, mut term_bits) =
@@ -95,8 +110,8 @@ fn summarize_lanes<const COUNT: usize>(
     for lane in 0..COUNT {
         trajectory_at!(lane = Trajectory::start::<Float32>(guesses[lane].to_bits()));
     }
-    for row in rows {
-        let terms = &row[start..][..COUNT];
+    while let Some(terms) = rows.first_chunk::<COUNT>() {
+        rows = rows.get(row_length..).unwrap_or_default();
         for lane in 0..COUNT {
             let next = trajectory_at!(lane).add_term::<Float32>(terms[lane].to_bits());
             trajectory_at!(lane = next);
@@ -104,7 +119,7 @@ fn summarize_lanes<const COUNT: usize>(
     }
     for lane in 0..COUNT {
         let LaneSummary { word, exponent } = trajectory_at!(lane).summarize::<Float32>();
-        (words[lane], exponents[lane]) = (select_word(word, exponent, sums[lane]), exponent);
+        (words[lane], exponents[lane]) = (select_word(word, exponent, sums[lane]), exponent.into());
     }
 }
 

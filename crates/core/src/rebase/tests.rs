@@ -72,7 +72,10 @@ fn rebase_every_sequence_of_a_small_format_exactly() {
             }
             for &term in &values {
                 let next = trajectory.add_term::<Float8>(term);
-                let state = (Trajectory { term_bits: next.term_bits.min(1), ..next }, Float8::add_values(total, term));
+                let state = (
+                    Trajectory { term_bits: (next.term_bits & !Float8::SIGN_MASK).min(1), ..next },
+                    Float8::add_values(total, term),
+                );
                 let is_usable = next.summarize::<Float8>().exponent != 0;
                 if is_usable && visited.insert(state) {
                     pending.push(state);
@@ -126,10 +129,13 @@ fn check_rebase(upstream: &[f32], estimate: &[f32], updates: &[(Vec<u8>, u64)]) 
             (words, exponents, inputs.len())
         };
         let summaries: Vec<_> = inputs.chunks(segment_size).map(summarize_segment).collect();
-        let summaries: Vec<_> =
-            summaries.iter().map(|(words, exponents, count)| (&words[..], &exponents[..], *count)).collect();
         let (mut totals, mut packed_bytes) = (upstream.to_vec(), 0);
-        for (masked, inputs) in rebase_summaries(&mut totals, &summaries).iter().zip(inputs.chunks(segment_size)) {
+        let mut rebaser = Rebaser::new(&mut totals);
+        let results: Vec<_> = summaries
+            .iter()
+            .map(|(words, exponents, count)| rebaser.rebase_summary(words, exponents, *count))
+            .collect();
+        for (masked, inputs) in results.iter().zip(inputs.chunks(segment_size)) {
             let pack_lanes = |&(bytes, weight)| (masked.mask.pack_lanes(&geometry, lanes.clone(), bytes), weight);
             let packed: Vec<_> = inputs.iter().map(pack_lanes).collect();
             packed_bytes = packed[0].0.len();
@@ -202,7 +208,7 @@ fn refuse_a_corrupt_summary_that_masks_a_copied_lane() {
     .unwrap();
     let copied_run = geometry.iterate_runs(lanes.clone()).find(|run| run.lane_type == LaneType::Byte).unwrap();
     exponents[copied_run.lane_offset as usize] ^= 1;
-    let masked = rebase_summaries(&mut totals, &[(&words, &exponents, 1)]).remove(0);
+    let masked = Rebaser::new(&mut totals).rebase_summary(&words, &exponents, 1);
     let packed = masked.mask.pack_lanes(&geometry, lanes.clone(), &update);
     assert_eq!(packed.len(), 1);
     assert!(!masked.add_packed_lanes(&geometry, lanes, &mut totals, &[(packed, weighting)]));
@@ -226,21 +232,22 @@ fn summarize_weights(upstream_count: usize, spread: f32) -> (Vec<u32>, Vec<u8>) 
 #[test]
 fn encode_a_summary_without_loss_in_fewer_bytes() {
     for (upstream_count, spread, max_lane_bytes) in [(900, 0.05, 3.0), (900, 1.5, 4.0), (16, 30.0, 5.01)] {
-        let (mut words, exponents) = summarize_weights(upstream_count, spread);
-        let (expected, mut encoded) = (words.clone(), encode_summary(&mut words, &exponents));
+        let (words, exponents) = summarize_weights(upstream_count, spread);
+        let mut encoded = encode_summary(&words, &exponents, |parts| parts.concat());
         let lane_bytes = encoded.len() as f64 / words.len() as f64;
         assert!(lane_bytes < max_lane_bytes, "upstream_count={upstream_count} spread={spread} lane_bytes={lane_bytes}");
         encoded.extend([0; 100]);
         let (mut decoded_words, mut decoded_exponents) = (vec![0; words.len()], vec![0; words.len()]);
         decode_summary(&encoded, &mut decoded_words, &mut decoded_exponents).unwrap();
-        assert!(words == expected && decoded_words == expected && decoded_exponents == exponents);
+        assert!(decoded_words == words && decoded_exponents == exponents);
     }
 }
 
 #[test]
 fn decode_a_damaged_summary_without_a_panic() {
     let (mut words, mut exponents) = summarize_weights(900, 0.05);
-    let (encoded, expected) = (encode_summary(&mut words, &exponents), (words.clone(), exponents.clone()));
+    let (encoded, expected) =
+        (encode_summary(&words, &exponents, |parts| parts.concat()), (words.clone(), exponents.clone()));
     for index in (0..8).chain((8..encoded.len()).step_by(499)) {
         assert_eq!(decode_summary(&encoded[..index], &mut words, &mut exponents), None);
         let mut damaged = encoded.clone();

@@ -396,7 +396,7 @@ impl<'a> Driver<'a> {
         let mut faults = self.arguments.node_faults.list_faults();
         loop {
             tokio::time::sleep(SENT_BYTES_POLL_INTERVAL).await;
-            sent_bytes.set(self.pool.get_sent_bytes().await?);
+            sent_bytes.set(self.pool.get_upload_traffic().await?.payload_bytes);
             let Some(cluster) = self.cluster else { continue };
             let sent_fraction = sent_bytes.get() as f64 / total_bytes as f64;
             for (_, fault) in faults.extract_if(.., |(fraction, _)| *fraction <= sent_fraction) {

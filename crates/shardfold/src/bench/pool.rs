@@ -85,8 +85,8 @@ impl WorkerPool {
         Ok(merged.expect("the pool has a process"))
     }
 
-    pub async fn get_sent_bytes(&self) -> Result<u64> {
-        Ok(self.call_all::<u64>(|_| WorkerRequest::GetSentBytes).await?.into_iter().sum())
+    pub async fn get_upload_traffic(&self) -> Result<Traffic> {
+        Ok(self.call_all::<Traffic>(|_| WorkerRequest::GetUploadTraffic).await?.into_iter().sum())
     }
 
     pub async fn get_download_bytes(&self) -> Result<u64> {

@@ -13,7 +13,7 @@ use super::pool::WorkerPool;
 use super::usage::Counters;
 use crate::output::Output;
 
-const HEADER: &str = "seconds egress ingress resent written aggregator_cpu site_cpu accepted \
+const HEADER: &str = "seconds egress ingress  wire resent written aggregator_cpu site_cpu accepted \
                       network resend site credit disk idle\n";
 
 /// Totals since the round's opening.
@@ -22,6 +22,7 @@ struct Sample {
     seconds: f64,
     download_bytes: u64,
     sent_bytes: u64,
+    sent_wire_bytes: u64,
     resent_bytes: u64,
     aggregator_written_bytes: u64,
     aggregator_cpu_seconds: f64,
@@ -42,11 +43,12 @@ impl Sample {
         let total_ms = durations.iter().sum::<u64>().max(1);
         let [network, resend, site, credit, disk, idle] = durations.map(|ms| ms as f64 / total_ms as f64);
         format!(
-            "{:7.1} {:6.2} {:7.2} {:6.2} {:7.2} {:14.1} {:8.1} {:8} \
+            "{:7.1} {:6.2} {:7.2} {:5.2} {:6.2} {:7.2} {:14.1} {:8.1} {:8} \
              {network:7.2} {resend:6.2} {site:4.2} {credit:6.2} {disk:4.2} {idle:4.2}",
             self.seconds,
             compute_rate(|sample| sample.download_bytes as f64 / 1e9),
             compute_rate(|sample| sample.sent_bytes as f64 / 1e9),
+            compute_rate(|sample| sample.sent_wire_bytes as f64 / 1e9),
             compute_rate(|sample| sample.resent_bytes as f64 / 1e9),
             compute_rate(|sample| sample.aggregator_written_bytes as f64 / 1e9),
             compute_rate(|sample| sample.aggregator_cpu_seconds),
@@ -91,10 +93,12 @@ impl Timeline<'_> {
         let [network_ms, resend_ms, site_ms, credit_ms, disk_ms, idle_ms] = std::array::from_fn(|index| {
             explanation.aggregators.iter().map(|(_, times)| list_times(times)[index]).sum()
         });
+        let uploads = self.pool.get_upload_traffic().await?;
         Ok(Sample {
             accepted_count: self.operator.get_round(self.round).await?.accepted.len(),
             download_bytes: self.pool.get_download_bytes().await?,
-            sent_bytes: self.pool.get_sent_bytes().await?,
+            sent_bytes: uploads.payload_bytes,
+            sent_wire_bytes: uploads.wire_bytes,
             resent_bytes: explanation.resent_bytes,
             aggregator_written_bytes: usage.aggregator_written_bytes.unwrap_or_default(),
             aggregator_cpu_seconds: usage.aggregator_cpu_seconds.unwrap_or_default(),

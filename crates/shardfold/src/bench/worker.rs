@@ -89,8 +89,8 @@ pub enum WorkerRequest {
     Prepare(Preparation, Vec<SitePlan>),
     /// Runs the sites and waits for the round's end. Replies `UploadResult`.
     Upload(RoundId, Option<Period>),
-    /// Replies the payload bytes that the current upload has sent, as `u64`.
-    GetSentBytes,
+    /// Replies the `Traffic` of the current upload so far.
+    GetUploadTraffic,
     /// Replies the payload bytes that the sites of this round have downloaded, as `u64`.
     GetDownloadBytes,
     /// Every site downloads and verifies the round. Replies `Traffic`.
@@ -138,7 +138,7 @@ impl Worker {
                 Value::Null
             }
             WorkerRequest::Upload(round, period) => json!(upload_updates(&sites, round, period).await?),
-            WorkerRequest::GetSentBytes => json!(measure_uploads(&sites).payload_bytes),
+            WorkerRequest::GetUploadTraffic => json!(measure_uploads(&sites)),
             WorkerRequest::GetDownloadBytes => json!(sites.iter().map(|site| site.get_download_bytes()).sum::<u64>()),
             WorkerRequest::Download(round) => {
                 let downloads = sites.iter().cloned().enumerate().map(|(index, site)| {

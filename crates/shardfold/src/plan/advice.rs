@@ -19,6 +19,8 @@ const MAX_REMEDY_FRACTION: f64 = 0.9;
 const MIN_CPU_UTILIZATION: f64 = 0.3;
 /// More memory changes the order in which sites start. It is no cause unless the fold waits for it for this part of the round.
 const MIN_MEMORY_WAIT_FRACTION: f64 = 0.01;
+/// Windows that are far too small gain less from a low factor than simulations differ by chance.
+const AMPLE_MEMORY_FACTOR: usize = 16;
 const MEMORY_CAUSE: &str = "aggregator memory";
 /// One for each region of a typical federation.
 const SUGGESTED_CACHE_COUNT: u32 = 3;
@@ -45,8 +47,8 @@ const CAUSES: [Cause; 8] = [
             < scenario.sites.len()
     }),
     (MEMORY_CAUSE, |scenario| {
-        scenario.hardware.limits.memory_block_count *= 4;
-        scenario.hardware.limits.transit_block_count *= 4;
+        scenario.hardware.limits.memory_block_count *= AMPLE_MEMORY_FACTOR;
+        scenario.hardware.limits.transit_block_count *= AMPLE_MEMORY_FACTOR;
         true
     }),
     ("aggregator disk", |scenario| scenario.hardware.limits.spool_limit_bytes > 0 && add_spool_disk(scenario)),

@@ -17,8 +17,8 @@ pub const COSTS: Costs = Costs {
     disk_operation: 0.0,
 };
 /// CPU-seconds to decompress a payload byte, and to serve a wire byte.
-const DECODED_BYTE_COST: f64 = 0.3e-9;
-const SERVED_BYTE_COST: f64 = 0.7e-9;
+const DECODED_BYTE_COST: f64 = 0.6e-9;
+const SERVED_BYTE_COST: f64 = 0.3e-9;
 /// The part of a received byte's CPU time that a narrow update saves on the wire, less its decoding.
 const WIRE_COST_FRACTION: f64 = 0.3;
 /// Downloads compete with uploads, and get at most this fraction of the cores.
@@ -49,6 +49,8 @@ pub struct Deployment {
     pub narrow_fraction: f64,
     /// Wire bytes over the bytes in the `UpdateDtype`.
     pub upload_wire_fraction: f64,
+    /// The same for blocks that an aggregator has no CPU time to decompress.
+    pub busy_wire_fraction: f64,
     /// Wire bytes over the payload bytes of an update.
     pub download_wire_fraction: f64,
     pub cache_count: u32,
@@ -135,16 +137,21 @@ impl Deployment {
         let uplinks = scenario.sites.iter_mut().flat_map(|site| &mut site.uplink);
         scale_values(uplinks.chain(&mut scenario.hardware.ingress_rates), self.narrow_fraction.recip());
         scenario.hardware.costs.received_byte *= 1.0 - WIRE_COST_FRACTION * (1.0 - self.narrow_fraction);
-        let (hardware, saving) = (&mut scenario.hardware, (1.0 - self.upload_wire_fraction).max(0.0));
+        let (hardware, busy_fraction) = (&mut scenario.hardware, self.busy_wire_fraction);
+        let saving = (busy_fraction - self.upload_wire_fraction).max(0.0);
         let total_uplink: f64 = scenario.sites.iter().map(|site| site.uplink.unwrap_or(u64::MAX) as f64).sum();
         let median_rate = hardware.ingress_rates[hardware.ingress_rates.len() / 2] as f64;
         let link_rate = median_rate.min(total_uplink / self.count_aggregators());
         let budget = (hardware.core_count - hardware.download_core_count) / link_rate;
-        let affordable_fraction = (budget - hardware.costs.received_byte) / (DECODED_BYTE_COST + budget * saving);
+        let affordable_fraction =
+            (budget * busy_fraction - hardware.costs.received_byte) / (DECODED_BYTE_COST + budget * saving);
         let compressed_fraction = if saving > 0.0 { affordable_fraction.clamp(0.0, 1.0) } else { 0.0 };
         hardware.costs.received_byte += compressed_fraction * DECODED_BYTE_COST;
         let uplinks = scenario.sites.iter_mut().flat_map(|site| &mut site.uplink);
-        scale_values(uplinks.chain(&mut hardware.ingress_rates), (1.0 - compressed_fraction * saving).recip());
+        scale_values(
+            uplinks.chain(&mut hardware.ingress_rates),
+            (busy_fraction - compressed_fraction * saving).recip(),
+        );
         scenario
     }
 

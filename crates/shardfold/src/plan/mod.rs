@@ -25,7 +25,7 @@ use shardfold_simulator::predict::{Costs, Hardware, Prediction, Scenario, count_
 use shardfold_simulator::values::{Distribution, MODEL_SITE};
 
 use self::advice::{Remedy, find_remedies, format_remedies, predict_bottleneck};
-use self::compression::measure_wire_fraction;
+use self::compression::{measure_float28_fraction, measure_wire_fraction};
 use self::deployment::{COSTS, Deployment, SimulationProgress, choose_speedup};
 use self::sizing::{
     MAX_AGGREGATOR_COUNT, MIN_AGGREGATOR_COUNT, Trial, format_fewest_aggregators, search_aggregator_count,
@@ -93,7 +93,7 @@ pub struct PlanArguments {
     #[arg(long, value_name = "COUNT", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..))]
     disk_iops: u32,
     /// What one aggregator core receives and folds, without the costs of each block and of the disk
-    #[arg(long, value_name = "RATE", default_value = "700MB/s", value_parser = parse_rate)]
+    #[arg(long, value_name = "RATE", default_value = "1250MB/s", value_parser = parse_rate)]
     thread_rate: u64,
     /// The fraction of blocks that lose a packet while an aggregator's link is congested
     #[arg(long, value_name = "FRACTION", default_value_t = 0.03, value_parser = parse_fraction)]
@@ -256,11 +256,15 @@ impl PlanArguments {
             UpdateDtype::BF16 => get_wire_fraction(LaneType::BF16, Distribution::Deltas, scenario.sites[0].site),
             UpdateDtype::Mxfp8 | UpdateDtype::Mxfp4 => 1.0,
         };
+        let has_float28 = update_dtype.is_f32() && !self.is_uncompressed;
+        let float28_fraction =
+            has_float28.then(|| measure_float28_fraction(lane_type, scenario.distribution, scenario.sites[0].site));
         let result_type = if result_dtype.is_f32() { lane_type } else { LaneType::BF16 };
         Ok(Deployment {
             memory_limit: self.aggregator.get_memory_limit(),
             narrow_fraction,
             upload_wire_fraction,
+            busy_wire_fraction: float28_fraction.unwrap_or(1.0),
             // A mean of any updates has no trailing zero bits, and so compresses as weights do.
             download_wire_fraction: result_fraction * get_wire_fraction(result_type, Distribution::Weights, MODEL_SITE),
             cache_count: self.cache_count,
