@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use libfuzzer_sys::fuzz_target;
 use shardfold_core::identity::Identity;
-use shardfold_transport::pki::CertificateAuthority;
+use shardfold_pki::CertificateAuthority;
 use shardfold_transport::{ExpectedPeer, TlsContext};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};

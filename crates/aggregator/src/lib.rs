@@ -36,7 +36,7 @@ pub use budget::{BLOCKING_THREAD_LIMIT, Budget, MIN_MEMORY_LIMIT, choose_thread_
 use futures::future::BoxFuture;
 pub use resources::limit_allocator_arenas;
 use shardfold_config::AggregatorConfig;
-use shardfold_transport::ca_chain::CaChain;
+use shardfold_pki::ca_chain::CaChain;
 use shardfold_transport::renewal::Renewer;
 use shardfold_transport::{ControlClient, Listener, TlsContext, bind_listener};
 

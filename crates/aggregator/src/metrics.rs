@@ -12,7 +12,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use shardfold_transport::monitor::start_monitor;
+use shardfold_monitor::start_monitor;
 
 use crate::node::Node;
 use crate::resources::describe_resources;

@@ -12,7 +12,7 @@ use shardfold_core::protocol::archive::ArchiveReply;
 use shardfold_core::protocol::assignment::HeldSum;
 use shardfold_core::role::OperatorRole;
 use shardfold_core::sum_name::SumKey;
-use shardfold_transport::object_store::STALL_TIMEOUT;
+use shardfold_object_store::STALL_TIMEOUT;
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::time::timeout;
 

@@ -12,8 +12,8 @@ use shardfold_core::protocol::access::{AccessChange, AccessView, TrustedCas};
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::role::OperatorRole;
 use shardfold_core::settings::{NodeRole, NodeSpec};
-use shardfold_transport::ca_chain::CaChain;
-use shardfold_transport::pki::{CertificateAuthority, describe_credentials};
+use shardfold_pki::ca_chain::CaChain;
+use shardfold_pki::{CertificateAuthority, describe_credentials};
 use shardfold_transport::renewal::renew_credentials;
 use shardfold_transport::{ControlClient, RequestTagger, TlsContext};
 

@@ -10,7 +10,7 @@ use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::records::{
     ActionRecord, Inclusion, ReaderRecord, RecordGaps, RoundRecord, SignedReceipt,
 };
-use shardfold_transport::receipt::verify_signature;
+use shardfold_pki::receipt::verify_signature;
 
 use crate::client::{Client, expect_response};
 use crate::model::{bind_update, open_tensors};

@@ -4,7 +4,7 @@
 
 use rustix::time::{ClockId, clock_gettime};
 use shardfold_core::identity::Identity;
-use shardfold_transport::pki::CertificateAuthority;
+use shardfold_pki::CertificateAuthority;
 use shardfold_transport::{ExpectedPeer, TlsContext, bind_listener};
 use tokio::task::JoinSet;
 

@@ -18,9 +18,9 @@ use tower::util::BoxCloneSyncService;
 
 use crate::dial::connect_socket;
 use crate::object::RecordReader;
-use crate::object_store::{build_web_tls_config, format_causes};
 use crate::proxy::ProxySettings;
 use crate::tls::run_with_timeout;
+use crate::web::{build_web_tls_config, format_causes};
 
 const MAX_URL_BYTES: usize = 200;
 

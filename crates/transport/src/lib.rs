@@ -1,23 +1,18 @@
-//! Identities, mutual TLS, control calls and data frames.
+//! Mutual TLS, control calls and data frames.
 
 mod admission;
 mod backoff;
-pub mod ca_chain;
 pub mod cache_client;
 mod compression;
 mod control;
 mod dial;
 mod frame;
 mod gcm;
-pub mod monitor;
 pub mod object;
-pub mod object_store;
 mod output;
 pub mod pages;
-pub mod pki;
 mod proxy;
 mod rate_limiter;
-pub mod receipt;
 mod record;
 pub mod renewal;
 mod socket;
@@ -26,6 +21,7 @@ mod stripe;
 mod throttle;
 mod tls;
 mod tls_config;
+pub mod web;
 
 pub use admission::{
     ADMISSION_BYTES_PER_HANDSHAKE, Admission, AdmissionLimits, HandshakePermit, Listener, Permit, SHORT_QUEUE_TIMEOUT,

@@ -10,9 +10,9 @@ use shardfold_core::protocol::access::{CertificateRecord, TrustedCas};
 use shardfold_core::protocol::control::{Request, Response};
 use tokio::sync::{Mutex, watch};
 
-use crate::ca_chain::{CaChain, is_same_cluster};
-use crate::pki::{self, CertificateAuthority, describe_credentials};
 use crate::{ControlClient, TlsContext};
+use shardfold_pki::ca_chain::{CaChain, is_same_cluster};
+use shardfold_pki::{self as pki, CertificateAuthority, describe_credentials};
 
 /// Half of a certificate's validity, so a site that runs once a year never expires.
 const RENEWAL_MARGIN: Duration = Duration::from_secs(365 * 86_400);

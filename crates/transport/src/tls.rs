@@ -20,15 +20,15 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_util::sync::CancellationToken;
 
 use crate::admission::{TrafficClass, decode_busy_reply};
-use crate::ca_chain::CaChain;
 use crate::dial::{HandshakeTimer, connect_socket};
 use crate::frame::{FrameReader, FrameWriter};
-use crate::pki::{self, CertificateInfo};
 use crate::proxy::{Proxy, ProxySettings};
 use crate::record::{RecordCipher, convert_tls_error, extract_ciphers};
 use crate::socket::scale_timeout;
 use crate::stream::{StreamReader, StreamWriter, complete_handshake};
 use crate::tls_config::{ClientConfigs, PROTOCOL_NAME, ServerConfigs, build_anonymous_configs, build_configs};
+use shardfold_pki::ca_chain::CaChain;
+use shardfold_pki::{self as pki, CertificateInfo};
 
 /// For each of: name resolution with the TCP handshake, the peer's first byte, and the rest of the TLS handshake.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);

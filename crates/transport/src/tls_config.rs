@@ -13,8 +13,8 @@ use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, S
 use shardfold_config::Credentials;
 use shardfold_core::error::Result;
 
-use crate::ca_chain::CaChain;
-use crate::pki::{self, build_credential_error};
+use shardfold_pki::ca_chain::CaChain;
+use shardfold_pki::{self as pki, build_credential_error};
 
 /// The ALPN name of the wire protocol version.
 pub(crate) const PROTOCOL_NAME: &[u8] = b"shardfold/3";

@@ -17,7 +17,7 @@ use shardfold_core::protocol::assignment::HeldSum;
 use shardfold_core::protocol::data::PING_INTERVAL_MS;
 use shardfold_core::role::OperatorRole;
 use shardfold_core::sum_name::SumKind;
-use shardfold_transport::object_store::{Bytes, StoreClient, StoreResponse, limit_stall};
+use shardfold_object_store::{Bytes, StoreClient, StoreResponse, limit_stall};
 use shardfold_transport::{FrameReader, FrameWriter};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{sleep, timeout};

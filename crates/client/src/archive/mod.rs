@@ -25,7 +25,7 @@ use shardfold_core::protocol::view::{Download, Endpoint, ResultVersion, SliceLoc
 use shardfold_core::settings::NodeSpec;
 use shardfold_core::sum_name::{SumKey, SumKind};
 use shardfold_core::update_kind::ResultDtype;
-use shardfold_transport::object_store::{StatusCode, has_status};
+use shardfold_object_store::{StatusCode, has_status};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::import::{ArchiveImport, open_sidecar};

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use shardfold_config::Credentials;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::identity::Identity;
-use shardfold_transport::pki::CertificateAuthority;
+use shardfold_pki::CertificateAuthority;
 
 pub(crate) use self::group::{MIN_SILENCE_TIMEOUT, RankGroup};
 use crate::source::{MemoryTensor, RangeSink};

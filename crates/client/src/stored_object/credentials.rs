@@ -8,7 +8,7 @@ use reqsign_core::time::Timestamp;
 use reqsign_core::{Context, HttpSend, OsEnv, ProvideCredential};
 use rusty_s3::Credentials;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_transport::object_store::{Bytes, Request, Response, StoreClient, limit_stall};
+use shardfold_object_store::{Bytes, Request, Response, StoreClient, limit_stall};
 use tokio::sync::Mutex;
 
 /// A credentials file states no expiry, so every source is read again after this time.

@@ -10,10 +10,10 @@ use rusty_s3::actions::{CompleteMultipartUploadResponse, CreateMultipartUpload};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::archive::ArchiveDestination;
-use shardfold_transport::apply_jitter;
-use shardfold_transport::object_store::{
+use shardfold_object_store::{
     CHECKSUM_HEADER, Method, StatusCode, StoreClient, StoreResponse, has_status, may_be_unsupported_header,
 };
+use shardfold_transport::apply_jitter;
 use tokio::sync::OnceCell;
 
 use self::credentials::CredentialSource;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_transport::object_store::{Bytes, StoreResponse};
+use shardfold_object_store::{Bytes, StoreResponse};
 use tokio::runtime::Handle;
 
 use super::{StoredObject, retry_request};

@@ -22,7 +22,7 @@ use shardfold_core::protocol::download::{BlockHeader, ReadCommand, ReadReply};
 use shardfold_core::protocol::report::SiteReport;
 use shardfold_core::protocol::view::*;
 use shardfold_core::sum_name::{SumKind, SumName};
-use shardfold_transport::pki::CertificateAuthority;
+use shardfold_pki::CertificateAuthority;
 use shardfold_transport::{FrameReader, FrameWriter, TlsContext, bind_listener};
 use tokio::time::sleep;
 

@@ -12,7 +12,7 @@ use registry::{StateCollector, build_registry};
 use shardfold_config::CoordinatorConfig;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_transport::monitor::start_monitor;
+use shardfold_monitor::start_monitor;
 
 use crate::service::Service;
 

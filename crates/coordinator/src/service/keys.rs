@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use shardfold_config::{CoordinatorConfig, write_private_file};
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_transport::pki::CertificateAuthority;
+use shardfold_pki::CertificateAuthority;
 use shardfold_transport::renewal::{Renewer, read_authority};
 use shardfold_transport::{ControlClient, TlsContext};
 

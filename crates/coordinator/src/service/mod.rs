@@ -39,7 +39,7 @@ use shardfold_core::leader::{
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::view::{ClusterStatus, Health, NodeState, RoundState};
 use shardfold_core::settings::NodeRole;
-use shardfold_transport::receipt::sign_inclusion;
+use shardfold_pki::receipt::sign_inclusion;
 
 use crate::clock::get_boot_time;
 use crate::consensus::Raft;
@@ -294,7 +294,7 @@ impl Service {
         let raft_node = self.get_raft_node();
         match (identity, request, raft_node.get_raft()) {
             // A malformed certificate request must not use up the invitation.
-            (_, Request::Enroll { request_pem, .. }, _) => shardfold_transport::pki::check_request(request_pem),
+            (_, Request::Enroll { request_pem, .. }, _) => shardfold_pki::check_request(request_pem),
             // The retry of a logged removal must not be refused.
             (_, Request::RemoveNode { node, .. }, _)
                 if raft_node.storage.machine.read_state().get_revocations().removed_nodes.contains(node) =>

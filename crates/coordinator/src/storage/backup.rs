@@ -14,7 +14,7 @@ use shardfold_core::cluster::ClusterState;
 use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::gate::FENCE_TERM_MARGIN;
 use shardfold_core::protocol::metadata::{BackupCursor, BackupRecord};
-use shardfold_transport::ca_chain::is_same_cluster;
+use shardfold_pki::ca_chain::is_same_cluster;
 
 use super::state_machine::Applied;
 use super::{

@@ -5,8 +5,8 @@ use shardfold_core::error::ErrorCode;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{DiskId, RoundId, SiteId};
 use shardfold_core::protocol::control::{Invitation, NewSite, Request, Response};
+use shardfold_pki::{generate_key_request, read_certificate};
 use shardfold_transport::ExpectedPeer;
-use shardfold_transport::pki::{generate_key_request, read_certificate};
 
 use crate::support::{Cluster, TIMEOUT};
 

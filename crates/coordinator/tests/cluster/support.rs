@@ -18,7 +18,7 @@ use shardfold_core::protocol::control::{NewSite, Request, Response};
 use shardfold_core::protocol::metadata::PositionReport;
 use shardfold_core::protocol::view::{ClusterStatus, NodeState};
 use shardfold_core::settings::{ClusterSettings, Genesis, NodeRole, NodeSpec};
-use shardfold_transport::pki::CertificateAuthority;
+use shardfold_pki::CertificateAuthority;
 use shardfold_transport::{ControlClient, TlsContext};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;

@@ -11,7 +11,6 @@ use shardfold_client::{
     FetchOptions, FileMode, FileReport, ModelChange, Progress, Receipt, SubmitOptions, Until, Update,
 };
 use shardfold_config::{format_size, parse_duration, parse_rate};
-use shardfold_core::arithmetic::MAX_WEIGHT;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::protocol::control::RoundSelector;
@@ -22,6 +21,7 @@ use super::optimizer::build_variant_parser;
 use super::round::{MetricArgument, collect_metrics, get_abort_error, parse_metric};
 use super::round_text::format_round;
 use crate::context::Context;
+use crate::deploy::options::parse_weight;
 use crate::output::{CommandResult, format_millis, format_sites, sanitize_text};
 use crate::progress::{ProgressDisplay, ProgressSample};
 
@@ -177,16 +177,6 @@ pub struct VerifyArguments {
     /// One accepted site's update; give one for each
     #[arg(long = "update", value_name = "SITE=PATH", value_parser = parse_site_update, required = true, num_args = 1..)]
     updates: Vec<(SiteId, PathBuf)>,
-}
-
-pub fn parse_weight(text: &str) -> std::result::Result<u64, String> {
-    let weight = text.parse().ok().filter(|weight| (1..=MAX_WEIGHT).contains(weight));
-    weight.ok_or_else(|| {
-        format!(
-            "the weight must be an integer from 1 to 2^40 ({MAX_WEIGHT}), such as the count of training examples; \
-             the mean is divided by the sum of the weights, so only their ratios matter"
-        )
-    })
 }
 
 fn parse_site_update(text: &str) -> std::result::Result<(SiteId, PathBuf), &'static str> {

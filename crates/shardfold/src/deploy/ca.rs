@@ -7,7 +7,7 @@ use serde_json::json;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::access::{AccessChange, AccessView, MAX_LINK_COUNT, TrustedCas};
 use shardfold_core::settings::NodeRole;
-use shardfold_transport::ca_chain::{CaChain, is_same_cluster};
+use shardfold_pki::ca_chain::{CaChain, is_same_cluster};
 use shardfold_transport::renewal::lock_file;
 
 use super::build_argument_error;

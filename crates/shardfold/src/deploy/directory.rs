@@ -16,7 +16,7 @@ use shardfold_core::ids::{NodeName, SiteId};
 use shardfold_core::layout::Layout;
 use shardfold_core::settings::{Genesis, NodeRole, NodeSpec};
 use shardfold_core::slice_memory::{RoundSize, check_round_size, check_slice_limits, compute_slice_limit};
-use shardfold_transport::pki::CertificateAuthority;
+use shardfold_pki::CertificateAuthority;
 use shardfold_transport::renewal::lock_file;
 
 use super::options::{AggregatorOptions, ClusterOptions};

@@ -14,7 +14,8 @@ use shardfold_core::protocol::access::EXPIRY_WARNING_MS;
 use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::data::DataRequest;
 use shardfold_core::settings::{NodeRole, NodeSpec};
-use shardfold_transport::{ControlClient, ExpectedPeer, TlsContext, pki};
+use shardfold_pki as pki;
+use shardfold_transport::{ControlClient, ExpectedPeer, TlsContext};
 
 use super::build_argument_error;
 use super::identity_file::IdentityFileArguments;

@@ -9,8 +9,9 @@ use serde_json::json;
 use shardfold_config::{FORMAT_VERSION, Profile, load_versioned, quote_path, save_versioned};
 use shardfold_core::error::Result;
 use shardfold_core::protocol::control::Request;
+use shardfold_pki as pki;
+use shardfold_transport::ControlClient;
 use shardfold_transport::renewal::build_credentials;
-use shardfold_transport::{ControlClient, pki};
 
 use super::refuse_existing_output;
 use super::token::Token;

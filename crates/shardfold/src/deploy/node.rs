@@ -13,7 +13,7 @@ use shardfold_core::gateway::split_address;
 use shardfold_core::ids::NodeName;
 use shardfold_core::protocol::view::{NodeState, NodeStatus};
 use shardfold_core::settings::{NodeRole, NodeSpec};
-use shardfold_transport::ca_chain::{CaChain, is_same_cluster};
+use shardfold_pki::ca_chain::{CaChain, is_same_cluster};
 
 use super::ansible::AnsibleDirectory;
 use super::directory::{ClusterDirectory, NodePlan};

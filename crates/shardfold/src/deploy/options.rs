@@ -13,6 +13,7 @@ use shardfold_config::{
     AggregatorConfig, ByteRate, ByteSize, SpoolPolicy, format_size, parse_duration, parse_rate, parse_site_list,
     parse_size,
 };
+use shardfold_core::arithmetic::MAX_WEIGHT;
 use shardfold_core::error::Result;
 use shardfold_core::failure_domain::has_independent_pair;
 use shardfold_core::geometry::VectorSpec;
@@ -65,6 +66,16 @@ pub struct ClusterOptions {
     /// Has no effect
     #[arg(long, value_name = "N", hide = true)]
     pub expected_sites: Option<usize>,
+}
+
+pub fn parse_weight(text: &str) -> std::result::Result<u64, String> {
+    let weight = text.parse().ok().filter(|weight| (1..=MAX_WEIGHT).contains(weight));
+    weight.ok_or_else(|| {
+        format!(
+            "the weight must be an integer from 1 to 2^40 ({MAX_WEIGHT}), such as the count of training examples; \
+             the mean is divided by the sum of the weights, so only their ratios matter"
+        )
+    })
 }
 
 pub fn parse_copy_count(text: &str) -> std::result::Result<usize, &'static str> {

@@ -8,7 +8,7 @@ use serde_json::json;
 use shardfold_config::{IdentityFile, Profile};
 use shardfold_core::error::{Error, Result};
 use shardfold_core::protocol::access::AccessChange;
-use shardfold_transport::pki::{self, CertificateAuthority, CertificateInfo};
+use shardfold_pki::{self as pki, CertificateAuthority, CertificateInfo};
 use shardfold_transport::renewal::{lock_file, read_authority, renew_with_authority};
 
 use super::directory::{list_coordinator_addresses, load_authority};

@@ -14,14 +14,14 @@ use shardfold_core::identity::Identity;
 use shardfold_core::ids::SiteId;
 use shardfold_core::protocol::control::{Invitation, NewSite};
 use shardfold_core::protocol::view::SiteInfo;
-use shardfold_transport::ca_chain::{CaChain, is_same_cluster};
+use shardfold_pki::ca_chain::{CaChain, is_same_cluster};
 
 use super::build_argument_error;
 use super::directory::{create_private_directory, list_coordinator_addresses};
 use super::site_table::load_site_table;
 use super::token::Token;
 use crate::Context;
-use crate::commands::transfer::parse_weight;
+use crate::deploy::options::parse_weight;
 use crate::output::{escape_formulas, format_sites, format_table, format_time};
 
 /// Keeps each request and log entry small.

@@ -9,7 +9,7 @@ use shardfold_core::error::Result;
 use shardfold_core::protocol::control::NewSite;
 
 use super::build_file_error;
-use crate::commands::transfer::parse_weight;
+use crate::deploy::options::parse_weight;
 
 const MAX_TABLE_BYTES: u64 = 32_000_000;
 const SITE_HEADERS: [&str; 3] = ["site", "siteid", "id"];

@@ -9,7 +9,7 @@ use std::io;
 
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::SiteId;
-use shardfold_transport::pki::CertificateAuthority;
+use shardfold_pki::CertificateAuthority;
 use shardfold_transport::{Connection, ExpectedPeer, TlsContext, bind_listener};
 use tokio::net::TcpListener;
 

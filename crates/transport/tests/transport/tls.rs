@@ -2,7 +2,8 @@ use std::time::Duration;
 
 use shardfold_config::Credentials;
 use shardfold_core::protocol::control::Request;
-use shardfold_transport::{ControlClient, pki};
+use shardfold_pki as pki;
+use shardfold_transport::ControlClient;
 
 use super::*;
 

@@ -10,7 +10,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::records::{Inclusion, SignedReceipt};
 
 use crate::ca_chain::CaChain;
-use crate::pki::CertificateAuthority;
+use crate::certificates::CertificateAuthority;
 
 const SIGNED_PREFIX: &str = "shardfold receipt 1\n";
 

@@ -1,7 +1,6 @@
 //! HTTP requests to the presigned URLs of an S3-compatible store.
 
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, TryStreamExt};
@@ -15,6 +14,7 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_transport::web::{build_web_tls_config, format_causes};
 use tokio::time::timeout;
 
 /// How long the store may neither take nor send a byte.
@@ -36,11 +36,6 @@ type Body = UnsyncBoxBody<Bytes, io::Error>;
 pub struct StoreClient(Client<HttpsConnector<HttpConnector>, Body>);
 
 pub struct StoreResponse(hyper::Response<Incoming>);
-
-pub(crate) fn format_causes(error: &(dyn std::error::Error + 'static)) -> String {
-    let causes: Vec<_> = std::iter::successors(Some(error), |error| error.source()).map(ToString::to_string).collect();
-    causes.join(": ")
-}
 
 #[derive(serde::Deserialize)]
 #[serde(rename_all = "PascalCase")]
@@ -85,18 +80,6 @@ fn get_stall_timeout() -> Duration {
 /// Fails with `Unavailable` unless `future` ends within `STALL_TIMEOUT`.
 pub async fn limit_stall<T>(future: impl Future<Output = T>) -> Result<T> {
     timeout(get_stall_timeout(), future).await.map_err(|error| build_connection_error(&error))
-}
-
-pub(crate) fn build_web_tls_config(needs_roots: bool) -> rustls::ClientConfig {
-    let mut roots = rustls::RootCertStore::empty();
-    if needs_roots {
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    }
-    rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-        .with_safe_default_protocol_versions()
-        .expect("the provider has the default versions")
-        .with_root_certificates(roots)
-        .with_no_client_auth()
 }
 
 impl StoreClient {

@@ -9,7 +9,7 @@ use shardfold_core::error::Result;
 use shardfold_core::protocol::access::MAX_LINK_COUNT;
 use x509_parser::certificate::X509Certificate;
 
-use crate::pki::{build_credential_error, encode_certificate};
+use crate::encoding::{build_credential_error, encode_certificate};
 
 /// Not empty.
 pub struct CaChain(Vec<CertificateDer<'static>>);
@@ -59,18 +59,18 @@ impl CaChain {
     }
 
     /// Returns the index of the CA that `certificate` names as its issuer.
-    pub(crate) fn find_issuer(&self, certificate: &[u8]) -> Option<usize> {
+    pub fn find_issuer(&self, certificate: &[u8]) -> Option<usize> {
         let certificate = parse_certificate(certificate)?;
         self.0.iter().rposition(|ca| parse_certificate(ca).is_some_and(|ca| ca.subject() == certificate.issuer()))
     }
 
     /// Returns the CAs to present after a certificate of the CA `issuer_index`.
-    pub(crate) fn iterate_links(&self, issuer_index: usize) -> impl Iterator<Item = CertificateDer<'static>> {
+    pub fn iterate_links(&self, issuer_index: usize) -> impl Iterator<Item = CertificateDer<'static>> {
         self.0[1..issuer_index + 1].iter().rev().take(MAX_LINK_COUNT).cloned()
     }
 
     /// Appends the CAs of `other` that descend from the last one of this chain.
-    pub(crate) fn append_successors(&mut self, other: &Self) {
+    pub fn append_successors(&mut self, other: &Self) {
         for candidate in &other.0 {
             let is_new_ca = !self.0.contains(candidate) && parse_certificate(candidate).is_some_and(|ca| ca.is_ca());
             if is_new_ca && has_signed_certificate(&self.0[self.0.len() - 1], candidate) {
@@ -96,7 +96,7 @@ mod tests {
     use shardfold_core::identity::Identity;
 
     use super::*;
-    use crate::pki::CertificateAuthority;
+    use crate::certificates::CertificateAuthority;
 
     #[test]
     fn accepts_only_signed_cas_as_successors() {

@@ -15,17 +15,14 @@ use shardfold_core::role::OperatorRole;
 use time::{Duration, OffsetDateTime};
 
 use crate::ca_chain::CaChain;
+use crate::encoding::build_credential_error;
 
 const CA_VALIDITY: Duration = Duration::days(20 * 365);
 const CERTIFICATE_VALIDITY: Duration = Duration::days(2 * 365);
 
 /// The DNS names in node certificates. They stand for roles, so a node can change its address.
-pub(crate) const COORDINATOR_SERVER_NAME: &str = "coordinator.shardfold.invalid";
-pub(crate) const AGGREGATOR_SERVER_NAME: &str = "aggregator.shardfold.invalid";
-
-pub(crate) fn build_credential_error(subject: &str, cause: impl std::fmt::Display) -> Error {
-    Error::new(ErrorCode::InvalidArgument, format!("invalid {subject}: {cause}"))
-}
+pub const COORDINATOR_SERVER_NAME: &str = "coordinator.shardfold.invalid";
+pub const AGGREGATOR_SERVER_NAME: &str = "aggregator.shardfold.invalid";
 
 pub struct CertificateAuthority {
     certificate_pem: String,
@@ -102,7 +99,7 @@ impl CertificateAuthority {
         self.issuer.key().sign(message).map_err(|error| build_credential_error("ca_private_key", error))
     }
 
-    pub(crate) fn sign_key(&self, key: &impl PublicKeyData, identity: &Identity, validity: Duration) -> Result<String> {
+    pub fn sign_key(&self, key: &impl PublicKeyData, identity: &Identity, validity: Duration) -> Result<String> {
         let mut parameters = build_parameters(&encode_identity(identity), validity);
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -163,20 +160,12 @@ pub fn describe_credentials(credentials: &Credentials) -> Result<CertificateReco
     Ok(CertificateRecord { identity, ca_index, expires_at_ms: expires_at })
 }
 
-/// Returns the PEM text of a DER certificate.
-pub fn encode_certificate(der: &[u8]) -> String {
-    pem::encode_config(
-        &pem::Pem::new("CERTIFICATE", der),
-        pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF),
-    )
-}
-
 /// Returns the DER bytes of a PEM certificate. `field` names it in the error.
 pub fn decode_certificate(field: &str, pem: &str) -> Result<CertificateDer<'static>> {
     CertificateDer::from_pem_slice(pem.as_bytes()).map_err(|error| build_credential_error(field, error))
 }
 
-pub(crate) fn read_certificate_der(der: &[u8]) -> Result<CertificateInfo> {
+pub fn read_certificate_der(der: &[u8]) -> Result<CertificateInfo> {
     let (_, certificate) =
         x509_parser::parse_x509_certificate(der).map_err(|error| build_credential_error("certificate", error))?;
     let common_name = certificate.subject().iter_common_name().next().and_then(|name| name.as_str().ok());
