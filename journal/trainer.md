@@ -41,12 +41,21 @@ A Trainer that resumes at `max_steps` within an epoch trains one more step, beca
 
 Small parameters stay gathered between steps, so a load also empties that cache. Otherwise the first step of a round uses their old values.
 
+## A float32 cluster and DeepSpeed in BF16
+
+That pair is the natural one for DiLoCo and the only one for narrow updates, and a BF16 module cannot hold the cluster's values. Widening them would lose each change below BF16's
+resolution in every round. DeepSpeed's master weights are flat ranges too, so the loop trains those, and copies them into the module after a load.
+
+It does so only where the module is too narrow, which was an error before. Using the masters always would ignore a program's own changes of the module, such as added noise.
+
 ## Failures
 
 - FSDP1 matched the reference without a restart. After one, the next round was off by 0.008 where the tolerance is 0.00002, with exit code 0. The cause was not isolated: it may
   be the Trainer's load of the optimizer on CPUs. Transformers has deprecated FSDP1, so the callback refuses it.
 - Accelerate turns FSDP and DeepSpeed off on CPUs, so the tests patch its choice of the distributed type. A first patch was incomplete, and looked like a bug in the Trainer's save.
 - The first reference used GPT-2, whose loss the Trainer divides by the unshifted label count. The tests use Llama.
+
+Removing the restore of the generators, the empty batches or the emptying of ZeRO's cache each fails a test. The last moves the result by only 0.0002.
 
 ## Untried
 

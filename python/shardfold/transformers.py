@@ -144,7 +144,11 @@ class ShardfoldCallback(TrainerCallback):
         `resume_from_checkpoint` applies only until the site has a checkpoint in `state_directory`.
         """
         check_trainer_options(trainer)
-        group = torch.distributed.group.WORLD if trainer.args.world_size > 1 else None
+        group = (
+            torch.distributed.group.WORLD
+            if trainer.args.world_size > 1 or trainer.is_deepspeed_enabled
+            else None
+        )
         directory = Path(self._state_directory or Path(trainer.args.output_dir or ".", STATE_DIRECTORY_NAME))
         self._options = {"group": group, "state_directory": directory, **self._loop_options}
         self._checkpoint = find_trainer_checkpoint(find_checkpoint(directory, group=self._options["group"]))
@@ -177,6 +181,8 @@ class ShardfoldCallback(TrainerCallback):
         model = self._trainer.model if self._model is None else self._model
         self._loop = self._cleanup.enter_context(SiteLoop(self._client, cast(Any, model), **self._options))
         self._bases, self.receipts = iter(self._loop), self._loop.receipts
+        if self._checkpoint:
+            self._report(f"resuming from {self._checkpoint}")
         self._report("waiting for a round")
         self._load_next_round(control, is_last=state.global_step >= state.max_steps)
         if self._is_finished:
@@ -217,13 +223,16 @@ class ShardfoldCallback(TrainerCallback):
 
     def _load_next_round(self, control: TrainerControl, *, is_last: bool) -> None:
         self._step_count, self._loss_sum = 0, torch.zeros((), device=self._trainer.args.device)
-        if not is_last and (base := next(self._bases, None)) is not None:
-            self.round = base
-            self._report(f"training from round {base}")
-            return
-        self.round = self._loop.load_result()
-        self._is_finished = control.should_training_stop = True
-        self._report(f"finished with the model of round {self.round}")
+        receipt_count = len(self.receipts)
+        base = None if is_last else next(self._bases, None)
+        self.round = self._loop.load_result() if base is None else base
+        for receipt in self.receipts[receipt_count:]:
+            self._report(f"round {receipt['round']} includes the update")
+        if base is None:
+            self._is_finished = control.should_training_stop = True
+        self._report(
+            f"{'finished with the model of' if base is None else 'training from'} round {self.round}"
+        )
 
     def _submit_update(self) -> None:
         trainer = self._trainer

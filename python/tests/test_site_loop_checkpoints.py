@@ -117,6 +117,24 @@ def test_result_is_the_newest_round_up_to_last_round(cluster, operator, last_rou
     assert set(loop.model) == {expected}
 
 
+def test_result_is_the_newest_round_that_the_site_may_read(cluster, operator, base, request):
+    operator.set_read_access("contributors")
+    request.addfinalizer(lambda: operator.set_read_access("all"))
+    with pytest.raises(shardfold.RefusedError) as error, open_loop(cluster, None, 2) as loop:
+        loop.load_result()
+    assert error.value.code == "not_invited"
+    rounds = [base]
+    for site in (1, 2, 2):
+        round = operator.open_round(base=rounds[-1], **{**OPTIONS, "sites": [site]})["round"]
+        cluster.connect_site(site).submit(
+            np.full(8, round, np.float32), round, base=rounds[-1], updates="deltas"
+        )
+        rounds.append(round)
+    with open_loop(cluster, None) as loop:
+        assert loop.load_result() == rounds[1]
+    assert set(loop.model) == {rounds[1]}
+
+
 @pytest.mark.parametrize("shape", [[], [5], [3, 4], [2, 3, 4], [3, 1, 2, 2]])
 def test_parts_of_a_range_cover_it_in_order(shape):
     indexes = np.arange(math.prod(shape)).reshape(shape)

@@ -48,6 +48,7 @@ KILL_POINTS = [
     ("downloaded", 7),
     ("finished", 7),
 ]
+MIXED_DTYPES = {"dtype": torch.bfloat16, "cluster_dtype": torch.float32}
 NEEDS_CUDA = pytest.mark.skipif(not torch.cuda.device_count(), reason="needs a CUDA device")
 
 
@@ -88,8 +89,10 @@ class Federation:
     def __init__(self, cluster, launcher, setup, directory, **round_options):
         self.operator, self._cluster, self._launcher = cluster.connect_operator(), cluster, launcher
         self.setup, self.directory, self._round_options = setup, directory, round_options
-        self.initial = select_shared_tensors(build_model(setup, 0))
-        self.round = self.operator.publish(self.initial, new_layout=True)["round"]
+        initial = select_shared_tensors(
+            build_model(replace(setup, dtype=setup.cluster_dtype or setup.dtype), 0)
+        )
+        self.round = self.operator.publish(initial, new_layout=True)["round"]
 
     def start_site(self, kill_points=()):
         """The result is that of a run after one kill at each point."""
@@ -153,7 +156,8 @@ class Federation:
         assert torch.load(self.directory / "outcome.pt") == {"round": self.round, "step": step}
         [path] = self.directory.glob("final/*.safetensors")
         saved, expected = load_file(path), self.fetch_result()
-        assert_same_tensors({name: saved[name] for name in expected}, expected)
+        for name in expected:
+            assert_same_tensors({name: saved[name]}, {name: expected[name].to(self.setup.dtype)})
 
 
 @pytest.fixture
@@ -203,6 +207,12 @@ def check_result(federation, reference, result, expected):
         pytest.param(Setup("zero3", 2, accumulation_steps=2), id="zero3"),
         pytest.param(Setup("zero3", 2, dtype=torch.bfloat16), id="zero3-bf16"),
         pytest.param(Setup("zero3", 2, has_adapter=True), id="zero3-lora"),
+        pytest.param(Setup("zero1", 2, **MIXED_DTYPES), id="zero1-masters"),
+        pytest.param(Setup("zero2", 2, has_adapter=True, **MIXED_DTYPES), id="zero2-masters-lora"),
+        pytest.param(Setup("zero3", 2, **MIXED_DTYPES), id="zero3-masters"),
+        pytest.param(
+            Setup("zero2", device="cuda", **MIXED_DTYPES), id="cuda-zero2-masters", marks=NEEDS_CUDA
+        ),
         pytest.param(Setup(device="cuda"), id="cuda", marks=NEEDS_CUDA),
         pytest.param(Setup("fsdp2", device="cuda"), id="cuda-fsdp2", marks=NEEDS_CUDA),
         pytest.param(Setup("zero3", device="cuda"), id="cuda-zero3", marks=NEEDS_CUDA),
@@ -222,6 +232,12 @@ def test_restarted_site_trains_like_one_plain_process(create_federation, setup):
         pytest.param(Setup(accumulation_steps=2), {}, KILL_POINTS, id="weights"),
         pytest.param(
             Setup(), {"optimizer": SUM_OF_DELTAS, "update_dtype": "mxfp4"}, KILL_POINTS, id="narrow"
+        ),
+        pytest.param(
+            Setup("zero2", 2, **MIXED_DTYPES),
+            {"optimizer": SUM_OF_DELTAS, "update_dtype": "mxfp8"},
+            KILL_POINTS[6:7],
+            id="zero2-masters",
         ),
         pytest.param(Setup(rank_count=2), {}, KILL_POINTS[2::3], id="ddp"),
         pytest.param(Setup("fsdp2", 2), {"optimizer": SUM_OF_DELTAS}, KILL_POINTS[3::3], id="fsdp2"),

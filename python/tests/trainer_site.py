@@ -34,6 +34,7 @@ class Setup:
     rank_count: int = 1
     accumulation_steps: int = 1
     dtype: torch.dtype = torch.float32
+    cluster_dtype: torch.dtype | None = None
     has_adapter: bool = False
     is_random: bool = False
     """Adds dropout, shuffling and evaluations, which the reference does not have."""
@@ -64,7 +65,7 @@ def build_model(setup, seed):
 
     torch.manual_seed(seed)
     adapter = peft.LoraConfig(r=3, init_lora_weights=False, task_type="CAUSAL_LM")
-    return peft.get_peft_model(model, adapter)
+    return peft.get_peft_model(model, adapter, autocast_adapter_dtype=False)
 
 
 def select_shared_tensors(model):
@@ -95,10 +96,11 @@ class ReferenceSite:
     def train_round(self, base):
         """Returns the weight and the trained tensors."""
         tensors, losses = select_shared_tensors(self.model), []
+        addresses = [parameter.data_ptr() for parameter in self._parameters]
+        masters = {name: self._masters[addresses.index(tensors[name].data_ptr())] for name in base}
         for name, tensor in base.items():
             tensors[name].copy_(tensor)
-        for master, parameter in zip(self._masters, self._parameters, strict=True):
-            master.copy_(parameter.detach())
+            masters[name].copy_(tensor)
         for _ in range(min(LOCAL_STEPS, MAX_STEPS - self.step)):
             batch = build_tokens().split(BATCH_SIZE)[self.step % 4]
             loss = self.model(batch, labels=batch).loss
@@ -113,7 +115,9 @@ class ReferenceSite:
             self.step += 1
             losses.append(loss.item())
         self.losses.append(sum(losses) / len(losses))
-        return len(losses) * BATCH_SIZE, {name: tensor.clone() for name, tensor in tensors.items()}
+        return len(losses) * BATCH_SIZE, {
+            name: masters[name].to(base[name].dtype, copy=True) for name in base
+        }
 
 
 def enable_fsdp_on_cpu():

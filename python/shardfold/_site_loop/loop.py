@@ -41,6 +41,7 @@ from shardfold._site_loop.sources import (
     list_model_tensors,
     list_sources,
     load_state_dict,
+    needs_masters,
 )
 from shardfold._site_loop.staging import UpdateBuilder
 from shardfold._site_loop.training import TrainingCheck
@@ -144,7 +145,7 @@ class SiteLoop:
         self._transfer_options = {"max_rate": max_rate, "progress": progress}
         if group is None and is_instance(model, "torch.distributed.fsdp", "FullyShardedDataParallel"):
             raise build_argument_error("a FullyShardedDataParallel model needs group= with the site's ranks")
-        self._source_index = 0
+        self._source_index, self._uses_masters = 0, False
         self._group = find_site_group(model) if group is None else group
         self._cleanup: ExitStack | None = None
 
@@ -252,7 +253,7 @@ class SiteLoop:
                     return
 
     def load_result(self) -> int:
-        """Waits until each update has had its round, and loads the newest committed round up to `last_round`.
+        """Waits until each update has had its round, and loads the newest readable round up to `last_round`.
 
         Call it after the last iteration, when the model has the site's own weights. It returns the round.
         """
@@ -260,29 +261,34 @@ class SiteLoop:
             raise build_argument_error("call SiteLoop.load_result inside its `with` block")
         self._iteration = None
         self._finish_rounds()
+        refusals: dict[int, RefusedError] = {}
         while True:
-            round, opened_at_ms = self._worker.run_on_first_rank("the wait for the result", self._find_result)
+            find_result = partial(self._find_result, refusals)
+            round, opened_at_ms = self._worker.run_on_first_rank("the wait for the result", find_result)
             if self._base is None or (self._base.round, self._base.opened_at_ms) != (round, opened_at_ms):
                 self._cancel_download()
                 self._start_download(round)
                 error = self._downloader.future.exception()
-                if isinstance(error, RefusedError) and error.code != "expired":
-                    raise error
+                if isinstance(error, RefusedError) and error.code == "not_invited":
+                    logger.warning("Looking for a result before round %d: %s", round, error)
+                    refusals[round] = error
                 self._finish_download()
             elif self._load_base("weights", []):
                 self._iteration = None
                 self._training_check.end_iteration()
                 return round
 
-    def _find_result(self) -> tuple[int, int]:
-        """Raises `TimeoutError` to be called again."""
-        if newest := find_newest_round(self._client, self._known_round):
-            if newest["round"] == self._last_round and is_live(newest) and not is_awaiting_offer(newest):
-                with suppress(AbortedError):
-                    self._client.wait_for_round(newest["round"], timeout=WAIT_TIMEOUT_SECONDS)
-            if view := find_last_result(self._client, newest["round"], self._last_round):
+    def _find_result(self, refusals: Mapping[int, RefusedError]) -> tuple[int, int]:
+        """`refusals` has the rounds that the site may not read. Raises `TimeoutError` to be called again."""
+        newest = find_newest_round(self._client, self._known_round)
+        if newest and (
+            newest["round"] != self._last_round or not is_live(newest) or is_awaiting_offer(newest)
+        ):
+            if view := find_last_result(self._client, newest["round"], self._last_round, refusals):
                 check_result_kind(view)
                 return view["round"], view["opened_at_ms"]
+            if refusals:
+                raise refusals[max(refusals)]
         time.sleep(MAX_RETRY_DELAY_SECONDS)
         raise TimeoutError
 
@@ -386,7 +392,10 @@ class SiteLoop:
         return sources[min(self._source_index, len(sources) - 1)]
 
     def _switch_source(self, description: ModelDescription) -> bool:
-        """Selects the source whose names differ least from `description`. Returns whether that is another."""
+        """Selects the source whose names differ least from `description`. Returns whether that is another.
+
+        It selects DeepSpeed's master weights if the module is narrower than `description`.
+        """
 
         def list_names() -> list[list[str]]:
             sources = list_sources(self.model)
@@ -402,10 +411,16 @@ class SiteLoop:
             self._source_index,
             difference_counts.index(min(difference_counts)),
         )
-        return self._source_index != previous_index
+        if self._source_index != previous_index:
+            return True
+        if self._uses_masters or self._group is None:
+            return False
+        check_dtypes = partial(needs_masters, self._get_source(), description)
+        self._uses_masters = any(self._worker.run_on_all_ranks("the selection of dtypes", check_dtypes))
+        return self._uses_masters
 
     def _select_shards(self) -> Shards:
-        return select_shards(list_model_tensors(self._get_source()))
+        return select_shards(list_model_tensors(self._get_source(), self._uses_masters))
 
     def _match_model(self, base: Base) -> LocalModel:
         return LocalModel(self._select_shards(), base.local_description, self._tied)
@@ -623,7 +638,7 @@ class SiteLoop:
         self, base: Base, values: Mapping[str, Any], deltas: list[Shards], kind: UpdateKind | None = None
     ) -> LocalModel:
         """Returns the model's tensors after the load. An iteration passes the `kind` of its update."""
-        tensors = list_model_tensors(self._get_source())
+        tensors = list_model_tensors(self._get_source(), self._uses_masters)
         reshard_fsdp2_modules(tensors)
         model = LocalModel(select_shards(tensors), base.local_description, self._tied)
         self._training_check.record_previous_values(model.select_tensors(base.tensors))

@@ -1,6 +1,6 @@
 """Decides from the recent rounds which one an update can enter, and whether a base is recent enough."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
@@ -102,11 +102,14 @@ def list_bases(client: Client, view: RoundView) -> list[int]:
     return next(([earlier["round"]] for earlier in views if is_downloadable(earlier)), [])
 
 
-def find_last_result(client: Client, newest_round: int, last_round: int | None) -> RoundView | None:
+def find_last_result(
+    client: Client, newest_round: int, last_round: int | None, excluded_rounds: Container[int]
+) -> RoundView | None:
     """Returns the newest round up to `last_round` that can be downloaded, or else the newest of all."""
     for round in (min(newest_round, last_round or newest_round), newest_round):
-        if view := next(filter(is_downloadable, iterate_earlier_rounds(client, round + 1)), None):
-            return view
+        for view in iterate_earlier_rounds(client, round + 1):
+            if is_downloadable(view) and view["round"] not in excluded_rounds:
+                return view
     return None
 
 

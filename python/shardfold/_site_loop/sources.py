@@ -1,5 +1,6 @@
 """Lists the tensors of `model`, which can wrap the module or the adapter that the cluster stores."""
 
+import sys
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
@@ -7,6 +8,7 @@ from shardfold._sharding import Shards, find_group, is_distributed
 from shardfold._site_loop.zero import list_module_tensors, select_partitions
 from shardfold._tensors import convert_model_errors, is_instance, name_tensors
 from shardfold.errors import build_argument_error
+from shardfold.views import ModelDescription
 
 if TYPE_CHECKING:
     from torch.distributed import ProcessGroup
@@ -73,15 +75,29 @@ def describe_adapter_remedy(model: Any) -> str | None:
     )
 
 
-def list_model_tensors(source: Any) -> Mapping[str, Any]:
-    """`source` is a module, a function that returns tensors, or the tensors."""
+def list_model_tensors(source: Any, uses_masters: bool = False) -> Mapping[str, Any]:
+    """`source` is a module, a function that returns tensors, or the tensors.
+
+    `uses_masters` replaces the 16-bit parameters of a DeepSpeed engine with their master weights.
+    """
     with convert_model_errors(
         "list the model's tensors",
         "pass a module, its tensors, or a function without arguments that returns them",
     ):
         if hasattr(source, "state_dict"):
-            return select_partitions(name_tensors(list_module_tensors(source)))
-        return select_partitions(name_tensors(source() if callable(source) else source))
+            return select_partitions(name_tensors(list_module_tensors(source)), uses_masters)
+        return select_partitions(name_tensors(source() if callable(source) else source), uses_masters)
+
+
+def needs_masters(source: Any, description: ModelDescription) -> bool:
+    """Returns whether only the master weights are as wide as a float32 tensor of `description`."""
+    if "deepspeed" not in sys.modules:
+        return False
+    tensors = list_model_tensors(source)
+    names = [spec["name"] for spec in description["tensors"] if spec["dtype"] == "F32"]
+    names = [name for name in names if getattr(tensors.get(name), "itemsize", None) == 2]
+    masters = list_model_tensors(source, uses_masters=True) if names else {}
+    return any(name in masters and masters[name].itemsize == 4 for name in names)
 
 
 def find_site_group(model: Any) -> "ProcessGroup | None":

@@ -23,6 +23,7 @@ from shardfold._site_loop.samples import (
     select_dense_tensor,
     unwrap_array,
 )
+from shardfold._site_loop.zero import synchronize_engine
 from shardfold._tensors import convert_model_errors
 from shardfold.errors import InvalidInputError, build_argument_error
 
@@ -73,21 +74,15 @@ def find_owners(modules: list[Any], tensors: Mapping[str, Any]) -> Iterator[tupl
 
 
 def refresh_deepspeed_masters(tensors: Mapping[str, Any]) -> None:
-    """Copies `tensors` into the float32 master weights of each DeepSpeed engine that trains them."""
+    """Copies `tensors` into the other form of the weights in each DeepSpeed engine that trains them."""
     if (engine_class := getattr(sys.modules.get("deepspeed"), "DeepSpeedEngine", None)) is None:
         return
     storages = set(map(identify_storage, tensors.values())) - {None}
     for engine in (module for module in find_modules() if isinstance(module, engine_class)):
-        partitions = (getattr(parameter, "ds_tensor", parameter) for parameter in engine.parameters())
-        if storages.isdisjoint(map(identify_storage, partitions)):
-            continue
         with convert_model_errors(
             "refresh DeepSpeed's master weights", "create the engine in each iteration"
         ):
-            # Stage 3 also keeps small parameters all-gathered.
-            for method_name in ("empty_partition_cache", "refresh_fp32_params"):
-                if method := getattr(vars(engine).get("optimizer"), method_name, None):
-                    method()
+            synchronize_engine(engine, lambda tensor: identify_storage(tensor) in storages)
 
 
 def list_own_tensors(module: Any, kind: str) -> list[tuple[str, Any]]:

@@ -1,8 +1,11 @@
-"""Presents the partitions of DeepSpeed's ZeRO stage 3 as shards. Each is a range of the flattened tensor."""
+"""Presents DeepSpeed's partitions as shards: those of ZeRO stage 3, and those of the master weights.
+
+Each is a range of the flattened tensor.
+"""
 
 import math
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 from shardfold._sharding import Part, Shards
@@ -14,10 +17,14 @@ def is_partitioned(tensor: Any) -> bool:
     return hasattr(tensor, "ds_id")
 
 
+def is_managed(tensor: Any) -> bool:
+    return is_partitioned(tensor) or has_master(tensor)
+
+
 def list_module_tensors(module: Any) -> Any:
-    """Returns `module.state_dict()`, with each partitioned parameter itself instead of an empty tensor."""
+    """Returns `module.state_dict()`, with the parameters themselves if those lead to partitions."""
     has_parameters = "deepspeed" in sys.modules and is_instance(module, "torch.nn", "Module")
-    if has_parameters and any(map(is_partitioned, module.parameters())):
+    if has_parameters and any(map(is_managed, module.parameters())):
         return module.state_dict(keep_vars=True)
     return module.state_dict()
 
@@ -50,22 +57,71 @@ def check_partition(name: str, parameter: Any) -> None:
         )
 
 
-def select_partitions(tensors: Mapping[str, Any]) -> Mapping[str, Any]:
-    """Returns this rank's part of each partitioned parameter in `tensors`, and the other tensors."""
-    if "deepspeed" not in sys.modules or not any(map(is_partitioned, tensors.values())):
-        return tensors
-    import torch.distributed
+def find_master(parameter: Any) -> tuple[Any, int] | None:
+    """Returns this rank's flat range of a parameter's master weights and its start, if it has any."""
+    if optimizer := getattr(parameter, "_z3_optimizer", None):
+        if optimizer.swap_optimizer:
+            raise build_argument_error(
+                "the cluster's float32 model needs DeepSpeed's master weights in memory; remove "
+                "offload_optimizer with device=nvme from zero_optimization"
+            )
+        return optimizer._get_fp32_opt_state_partition(parameter, True)[0], locate_partition(parameter)
+    fragment = getattr(parameter, "_hp_mapping", None)
+    return (fragment.hp_fragment, fragment.lp_fragment_address.start) if fragment else None
 
+
+def has_master(parameter: Any) -> bool:
+    """Returns whether some rank has master weights for the 16-bit `parameter`."""
+    is_optimized = hasattr(parameter, "_hp_mapping") or getattr(parameter, "_z3_optimizer", None)
+    return bool(is_optimized) and parameter.itemsize == 2
+
+
+def locate_partition(parameter: Any) -> int:
+    rank = sys.modules["torch.distributed"].get_rank(parameter.ds_process_group)
+    return int(rank * parameter.ds_tensor.ds_numel)
+
+
+def select_partitions(tensors: Mapping[str, Any], uses_masters: bool) -> Mapping[str, Any]:
+    """Returns this rank's part of each partitioned parameter in `tensors`, and the other tensors."""
+    if "deepspeed" not in sys.modules or not any(map(is_managed, tensors.values())):
+        return tensors
     shards = Shards({}, {})
     for name, tensor in tensors.items():
-        if not is_partitioned(tensor):
-            shards[name] = tensor.detach() if isinstance(tensor, torch.Tensor) else tensor
+        if is_partitioned(tensor):
+            check_partition(name, tensor)
+        if uses_masters and has_master(tensor):
+            partition = find_master(tensor)
+        elif is_partitioned(tensor):
+            partition = tensor.ds_tensor, locate_partition(tensor)
+        else:
+            shards[name] = tensor.detach() if is_instance(tensor, "torch", "Tensor") else tensor
             continue
-        check_partition(name, tensor)
-        size = tensor.ds_tensor.ds_numel
-        start = size * torch.distributed.get_rank(tensor.ds_process_group)
+        if partition is None:
+            continue
+        (values, start), shape = partition, list(getattr(tensor, "ds_shape", tensor.shape))
         # The last partitions are padded, and can be all padding.
-        if (end := min(start + size, tensor.ds_numel)) > start:
-            shards[name] = tensor.ds_tensor.detach()[: end - start]
-            shards.parts[name] = list(split_range(list(tensor.ds_shape), start, end))
+        if (end := min(start + len(values), math.prod(shape))) > start:
+            shards[name] = values.detach()[: end - start]
+            shards.parts[name] = list(split_range(shape, start, end))
     return shards
+
+
+def synchronize_engine(engine: Any, is_loaded: Callable[[Any], bool]) -> None:
+    """Copies the loaded one of the module and its master weights into the other. All ranks call it."""
+    optimizer, parameters = vars(engine).get("optimizer"), list(engine.parameters())
+    # Master weights on NVMe are never loaded.
+    with_masters = [] if getattr(optimizer, "swap_optimizer", False) else filter(has_master, parameters)
+    masters = [(parameter, master[0]) for parameter in with_masters if (master := find_master(parameter))]
+    if any(is_loaded(master) for _, master in masters):
+        for parameter, master in masters:
+            if is_partitioned(parameter):
+                parameter.ds_tensor.copy_(master.detach())
+        method_name = "update_lp_params"
+    elif any(is_loaded(getattr(parameter, "ds_tensor", parameter)) for parameter in parameters):
+        method_name = "refresh_fp32_params"
+    else:
+        return
+    # Stage 3 also keeps small parameters all-gathered, and has no `update_lp_params`.
+    for name in ("empty_partition_cache", method_name):
+        if method := getattr(optimizer, name, None):
+            method()
