@@ -12,12 +12,14 @@ from contextlib import contextmanager
 from dataclasses import replace
 
 import numpy as np
+import peft
 import pytest
 import torch
 import transformers
 from safetensors.torch import load_file
 from support import CONTEXT, SUM_OF_DELTAS, TIMEOUT_SECONDS, assert_same_tensors, wait_until
 from trainer_site import (
+    LOCAL_STEPS,
     MAX_STEPS,
     STOP_FILE_NAME,
     ReferenceSite,
@@ -107,8 +109,8 @@ class Federation:
 
     def open_round(self, **options):
         return self.operator.open_round(
-            base=self.round,
             **{
+                "base": self.round,
                 "optimizer": "none",
                 "updates": None if "optimizer" in self._round_options else "weights",
                 **self._round_options,
@@ -375,6 +377,31 @@ def test_exception_ends_the_threads_and_restores_the_trainer(create_federation, 
     trainer.add_callback(callback)
     with pytest.raises(shardfold.InvalidInputError, match=r"call callback\.train\(trainer\)"):
         trainer.train()
+
+
+@pytest.mark.parametrize(("frozen_part", "has_private_adapter"), [("lora_A", False), (None, True)])
+def test_variant_of_the_lora_recipe_resumes(create_federation, cluster, frozen_part, has_private_adapter):
+    def run_site(directory, round_count):
+        trainer = build_trainer(setup, directory)
+        model, options = trainer.model, {"last_round": federation.round + round_count}
+        if has_private_adapter:
+            model.add_adapter("private", peft.LoraConfig(init_lora_weights=False))
+            options["model"] = lambda: peft.get_peft_model_state_dict(model, save_embedding_layers=False)
+        for name, parameter in model.named_parameters():
+            parameter.requires_grad &= frozen_part not in name.split(".")
+        federation.open_round(sites=[1], min_sites=1, base=options["last_round"] - 1)
+        ShardfoldCallback(cluster.connect_site(1), local_steps=LOCAL_STEPS, **options).train(trainer)
+        return select_shared_tensors(model)
+
+    setup = Setup(has_adapter=True)
+    federation, reference = create_federation(setup), ReferenceSite(setup, frozen_part)
+    expected = federation.fetch_result()
+    federation.round = federation.operator.publish(
+        expected, freeze=f"*{frozen_part}*" if frozen_part else ()
+    )["round"]
+    for round_count in (1, 2):
+        _, expected = reference.train_round(expected)
+        torch.testing.assert_close(run_site(federation.directory, round_count), expected)
 
 
 @pytest.mark.parametrize(

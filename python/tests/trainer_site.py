@@ -85,8 +85,10 @@ def build_tokens():
 class ReferenceSite:
     """One process with whole batches. In BF16, it keeps float32 master weights if DeepSpeed does."""
 
-    def __init__(self, setup):
+    def __init__(self, setup, frozen_part=None):
         self.model, self.losses = build_model(setup, 1), []
+        for name, parameter in self.model.named_parameters():
+            parameter.requires_grad &= frozen_part not in name.split(".")
         self._parameters = [parameter for parameter in self.model.parameters() if parameter.requires_grad]
         dtype = torch.float32 if setup.framework.startswith("zero") else setup.dtype
         self._masters = [parameter.detach().to(dtype, copy=True) for parameter in self._parameters]
@@ -96,8 +98,10 @@ class ReferenceSite:
     def train_round(self, base):
         """Returns the weight and the trained tensors."""
         tensors, losses = select_shared_tensors(self.model), []
-        addresses = [parameter.data_ptr() for parameter in self._parameters]
-        masters = {name: self._masters[addresses.index(tensors[name].data_ptr())] for name in base}
+        master_by_address = dict(
+            zip(map(torch.Tensor.data_ptr, self._parameters), self._masters, strict=True)
+        )
+        masters = {name: master_by_address.get(tensor.data_ptr(), tensor) for name, tensor in tensors.items()}
         for name, tensor in base.items():
             tensors[name].copy_(tensor)
             masters[name].copy_(tensor)
