@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::lost_revocations::{AccessEvent, Change};
-use super::setting_changes::{LostSettings, Setting};
+use super::restore::lost_revocations::{AccessEvent, Change};
+use super::restore::setting_changes::{LostSettings, Setting};
 use super::{ClusterState, FeatureVersion, Outcome, Site, check_argument};
 use crate::error::{Error, ErrorCode, Result};
 use crate::gateway::build_routed_address;

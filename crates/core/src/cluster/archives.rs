@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::setting_changes::{LostSettings, Setting};
+use super::restore::setting_changes::{LostSettings, Setting};
 use super::{ClusterState, FeatureVersion, check_argument};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{RoundId, RoundSet};

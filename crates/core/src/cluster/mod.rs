@@ -13,39 +13,27 @@ mod command;
 mod feature_gates;
 mod groups;
 mod history;
-mod imports;
 mod lifecycle;
-mod lineage;
-mod lost_retention;
-mod lost_revocations;
-#[cfg(test)]
-pub(crate) mod merge_tests;
 mod metrics;
-mod model_repair;
+mod migration;
 mod models;
 mod nodes;
 mod norm_ratio;
 mod observations;
-mod position_reports;
 mod quorum;
 mod read_access;
 mod readers;
-mod recovery;
 mod request_results;
+pub(crate) mod restore;
 mod retention;
 mod round;
-mod setting_changes;
 mod settings;
 mod sites;
-mod skipped_log;
 mod state_import;
 mod steps;
-mod terms;
 #[cfg(test)]
 pub(crate) mod tests;
-mod timeline;
 mod timers;
-mod undeletion;
 mod update_rules;
 
 use std::collections::BTreeMap;
@@ -56,22 +44,22 @@ use access::Access;
 use actions::ActionIndex;
 pub use command::{Acceptance, Command, Outcome, SliceCopies, SliceMove};
 pub use history::{History, HistoryStore, MemoryHistory};
-pub use lineage::Lineage;
 use models::Models;
 pub use nodes::{Node, Registration, Shard};
 pub use observations::{Observations, RoundMeasurements, SiteActivity};
-pub use position_reports::PositionReports;
-pub use recovery::{Configuration, Recovery, collect_spared_rounds};
 #[cfg(test)]
 pub(crate) use request_results::MAX_RESULT_COUNT;
 use request_results::RequestResults;
+pub use restore::lineage::Lineage;
+pub use restore::position_reports::PositionReports;
+pub use restore::recovery::{Configuration, Recovery, collect_spared_rounds};
+pub use restore::timeline::TimelineCommand;
+use restore::timeline::Timelines;
 use retention::ColdRounds;
 pub(crate) use retention::MAX_HISTORY_ROUND_COUNT;
 pub use round::Round;
 use serde::{Deserialize, Serialize};
 pub use sites::Site;
-pub use timeline::TimelineCommand;
-use timeline::Timelines;
 pub use timers::Resumption;
 pub use update_rules::{MAX_STALENESS, OfferLimits};
 
@@ -166,7 +154,7 @@ pub struct ClusterState {
     /// The manifests of the kept cold rounds whose records in the history store say that they are deleted.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     undeleted_manifests: BTreeMap<RoundId, Arc<Acceptance>>,
-    /// See `lost_retention`. It can differ between replicas, so no entry's effect depends on it.
+    /// See `migration::lost_retention`. It can differ between replicas, so no entry's effect depends on it.
     #[serde(default)]
     may_keep_all_rounds: bool,
     #[serde(default, skip_serializing_if = "readers::Readers::is_empty")]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::lost_revocations::Change;
+use super::restore::lost_revocations::Change;
 use super::{ClusterState, FeatureVersion, check_argument};
 use crate::arithmetic::MAX_WEIGHT;
 use crate::digest::Digest;

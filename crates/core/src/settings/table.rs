@@ -1,7 +1,7 @@
 //! The settings that `settings set` changes.
 //!
 //! A setting is one row of the table below, with an arm in `SettingValue::check_range` if some values are invalid.
-//! `Command::ChangeSettings` changes any of them, and `cluster::setting_changes` merges each by the last change of its name.
+//! `Command::ChangeSettings` changes any of them, and `cluster::restore` merges each by the last change of its name.
 
 use serde::{Deserialize, Serialize};
 

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::chain::Offer;
-use crate::cluster::merge_tests::{copy_fixture, merge_log, skip_aggregator};
+use crate::cluster::restore::merge_tests::{copy_fixture, merge_log, skip_aggregator};
 use crate::cluster::{ClusterState, TimelineCommand};
 use crate::constant::Constant;
 use crate::geometry::VectorSpec;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::timeline::Timelines;
-use super::{ClusterState, Command, Configuration, FeatureVersion};
+use crate::cluster::{ClusterState, Command, Configuration, FeatureVersion};
 use crate::ids::{SiteId, UnixMillis, Version};
 use crate::protocol::access::AccessChange;
 use crate::protocol::archive::ArchiveDestination;
@@ -16,7 +16,7 @@ use crate::settings::{ClusterSettings, SettingName, SettingValue};
 use crate::statistics::Statistic;
 
 #[derive(Clone, Copy)]
-pub(super) enum Setting<'a> {
+pub(in crate::cluster) enum Setting<'a> {
     Cluster(SettingName),
     Schedule,
     Gateway,
@@ -56,7 +56,7 @@ impl Setting<'_> {
 }
 
 impl Command {
-    pub(super) fn list_setting_keys(&self) -> Vec<String> {
+    pub(in crate::cluster) fn list_setting_keys(&self) -> Vec<String> {
         let settings = match self {
             Self::SetSchedule(_) => vec![Setting::Schedule],
             Self::ChangeAccess { change: AccessChange::SetGateway { .. }, .. } => vec![Setting::Gateway],
@@ -77,7 +77,7 @@ impl Command {
     }
 
     /// Returns the keys that are recorded from feature version 6, besides `list_setting_keys`.
-    pub(super) fn list_item_keys(&self) -> Vec<String> {
+    pub(in crate::cluster) fn list_item_keys(&self) -> Vec<String> {
         match self {
             Self::ChangeAccess {
                 change: AccessChange::AddCache { url } | AccessChange::RemoveCache { url }, ..
@@ -131,7 +131,7 @@ impl ActionRecord {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct SettingChange {
+pub(in crate::cluster) struct SettingChange {
     entry: Position,
     time_ms: UnixMillis,
 }
@@ -140,7 +140,7 @@ pub(super) struct SettingChange {
 pub(super) type SettingChanges = BTreeMap<String, SettingChange>;
 
 /// The settings that take their value from the lost log.
-pub(super) enum LostSettings {
+pub(in crate::cluster) enum LostSettings {
     /// The restored log has no change of its own.
     All,
     Listed(BTreeSet<String>),
@@ -174,7 +174,7 @@ fn overrides_retention(first: &Timelines, second: &Timelines) -> bool {
 }
 
 impl Timelines {
-    pub(super) fn has_change(&self, setting: Setting) -> bool {
+    pub(in crate::cluster) fn has_change(&self, setting: Setting) -> bool {
         self.setting_changes.contains_key(&setting.build_key())
     }
 
@@ -187,7 +187,7 @@ impl Timelines {
 
 impl Configuration {
     /// Returns whether release 0.4.0 or a later one has set `keep_rounds` in this log.
-    pub(super) fn has_retention_change(&self) -> bool {
+    pub(in crate::cluster) fn has_retention_change(&self) -> bool {
         self.timelines.setting_changes.contains_key(&KEEP_ROUNDS.build_key())
     }
 }
@@ -251,7 +251,7 @@ impl ClusterState {
         list_settings(other).map(Setting::build_key).filter(is_unchanged).collect()
     }
 
-    pub(super) fn record_setting_changes(&mut self, keys: Vec<String>) {
+    pub(in crate::cluster) fn record_setting_changes(&mut self, keys: Vec<String>) {
         if self.has_feature_version(FeatureVersion::V4) {
             let change = SettingChange { entry: self.get_position(), time_ms: self.applied_at_ms };
             self.timelines.setting_changes.extend(keys.into_iter().map(|key| (key, change)));

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::setting_changes::SettingChanges;
 use super::skipped_log::SkippedLog;
-use super::{Acceptance, ClusterState, Command, FeatureVersion, Recovery, Round};
+use crate::cluster::{Acceptance, ClusterState, Command, FeatureVersion, Recovery, Round};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{Incarnation, NodeName, RoundId, RoundSet, TimelineId, UnixMillis, Version};
 use crate::model::Model;
@@ -55,7 +55,7 @@ pub(crate) struct Timelines {
     /// Why the cluster is suspended.
     pub suspension: Option<Error>,
     head_changed_at: Version,
-    pub(super) configuration_changed_at: Version,
+    pub(in crate::cluster) configuration_changed_at: Version,
     /// The last change before the last suspension.
     #[serde(default)]
     suspended_head: Option<Position>,
@@ -69,15 +69,15 @@ pub(crate) struct Timelines {
     #[serde(default)]
     pub(super) began_at_ms: UnixMillis,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub(super) setting_changes: SettingChanges,
+    pub(in crate::cluster) setting_changes: SettingChanges,
     #[serde(default, skip_serializing_if = "SkippedLog::is_empty")]
-    pub(super) skipped_log: SkippedLog,
+    pub(in crate::cluster) skipped_log: SkippedLog,
     /// The aggregators that a lost log removed, and that a merge has only drained.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub(super) deferred_removals: BTreeSet<NodeName>,
+    pub(in crate::cluster) deferred_removals: BTreeSet<NodeName>,
     /// The removed aggregators that still count in `ClusterState::is_write_quorum`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub(super) unconfirmed_removals: BTreeMap<NodeName, NodeSpec>,
+    pub(in crate::cluster) unconfirmed_removals: BTreeMap<NodeName, NodeSpec>,
     /// See `MetadataHead::opened_rounds`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) opened_rounds: Option<RoundSet>,
@@ -86,7 +86,7 @@ pub(crate) struct Timelines {
     pub(super) lineage_checksums: BTreeMap<Version, u64>,
     /// See `ClusterState::record_term`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub(super) terms: BTreeMap<TimelineId, Terms>,
+    pub(in crate::cluster) terms: BTreeMap<TimelineId, Terms>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -211,7 +211,7 @@ impl ClusterState {
     }
 
     /// Returns the position of the last applied entry.
-    pub(super) fn get_position(&self) -> Position {
+    pub(in crate::cluster) fn get_position(&self) -> Position {
         Position { timeline: self.timelines.current, version: self.version }
     }
 
@@ -223,7 +223,11 @@ impl ClusterState {
     }
 
     /// `previous_version` is the state's version before this entry.
-    pub(super) fn apply_timeline_command(&mut self, previous_version: Version, command: TimelineCommand) -> Result<()> {
+    pub(in crate::cluster) fn apply_timeline_command(
+        &mut self,
+        previous_version: Version,
+        command: TimelineCommand,
+    ) -> Result<()> {
         match (command, self.timelines.suspension.clone()) {
             (TimelineCommand::Begin(_), Some(suspension)) => return Err(suspension),
             (TimelineCommand::Begin(timeline), None) => {

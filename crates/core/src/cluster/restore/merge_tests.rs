@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::tests::{Fixture, build_options, get_name};
-use super::{Command, FeatureVersion, History, MAX_HISTORY_ROUND_COUNT, MemoryHistory, Outcome, TimelineCommand};
+use crate::cluster::tests::{Fixture, build_options, get_name};
+use crate::cluster::{
+    Command, FeatureVersion, History, MAX_HISTORY_ROUND_COUNT, MemoryHistory, Outcome, TimelineCommand,
+};
 use crate::constant::Constant;
 use crate::digest::Digest;
 use crate::identity::Identity;

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::archives::Archive;
 use super::lost_revocations::LostRevocations;
-use super::metrics::Evaluations;
-use super::models::Models;
 use super::setting_changes::{LostSettings, Setting};
 use super::timeline::{TimelineEnd, Timelines};
-use super::{Access, ClusterState, FeatureVersion, Node, Round, Site};
+use crate::cluster::archives::Archive;
+use crate::cluster::metrics::Evaluations;
+use crate::cluster::models::Models;
+use crate::cluster::{Access, ClusterState, FeatureVersion, Node, Round, Site};
 use crate::geometry::RoundKind;
 use crate::identity::Revocations;
 use crate::ids::{NodeName, RoundId, RoundSet, SiteId, TimelineId, UnixMillis, Version};
@@ -28,18 +28,18 @@ const ABORT_REASON: &str = "it had not committed when the coordinators lost thei
 /// The part of the state that operators and enrolling sites change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Configuration {
-    pub(super) timelines: Timelines,
+    pub(in crate::cluster) timelines: Timelines,
     #[serde(deserialize_with = "Models::decode_any_version")]
-    pub(super) models: Models,
-    pub(super) settings: ClusterSettings,
+    pub(in crate::cluster) models: Models,
+    pub(in crate::cluster) settings: ClusterSettings,
     schedule: Option<Schedule>,
-    pub(super) sites: BTreeMap<SiteId, Site>,
+    pub(in crate::cluster) sites: BTreeMap<SiteId, Site>,
     /// Of the invitations' expiry times.
     clock_offset_ms: i64,
     pub(crate) nodes: BTreeMap<NodeName, Node>,
     pub(crate) revocations: Revocations,
     #[serde(default)]
-    pub(super) access: Access,
+    pub(in crate::cluster) access: Access,
     #[serde(default)]
     archives: Vec<Archive>,
     #[serde(default, skip_serializing_if = "Evaluations::is_empty")]
@@ -65,7 +65,7 @@ impl Configuration {
 }
 
 impl RoundOpening {
-    pub(super) fn from_round(round: &Round) -> Self {
+    pub(in crate::cluster) fn from_round(round: &Round) -> Self {
         let mut step = round.step.clone();
         if let Some(step) = step.as_mut().map(Arc::make_mut) {
             // These grow with the model, and an aborted round does not need them.
@@ -205,7 +205,7 @@ impl ClusterState {
         }
     }
 
-    pub(super) fn apply_recovery(&mut self, recovery: Recovery) {
+    pub(in crate::cluster) fn apply_recovery(&mut self, recovery: Recovery) {
         let Recovery { timeline, source, has_silent_aggregator, feature_version, has_action_gap, .. } = recovery;
         self.feature_version = self.feature_version.max(feature_version);
         let is_v4 = self.has_feature_version(FeatureVersion::V4);

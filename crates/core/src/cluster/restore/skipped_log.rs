@@ -8,13 +8,13 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, FeatureVersion};
+use crate::cluster::{ClusterState, FeatureVersion};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{NodeName, RoundId, RoundSet, UnixMillis};
 use crate::protocol::metadata::{MIRRORED_RECORD_COUNT, expand_opened_rounds};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct SkippedLog {
+pub(in crate::cluster) struct SkippedLog {
     /// The skipped aggregators that have neither registered nor been removed since.
     aggregators: BTreeSet<NodeName>,
     /// No round opens with this number or a lower one.
@@ -49,17 +49,17 @@ impl SkippedLog {
 }
 
 impl ClusterState {
-    pub(super) fn get_next_round(&self) -> RoundId {
+    pub(in crate::cluster) fn get_next_round(&self) -> RoundId {
         RoundId(self.last_round.max(self.timelines.skipped_log.last_round).0 + 1)
     }
 
     /// Returns the numbers that this log and those merged into it have used.
-    pub(super) fn collect_opened_rounds(&self) -> RoundSet {
+    pub(in crate::cluster) fn collect_opened_rounds(&self) -> RoundSet {
         expand_opened_rounds(self.timelines.opened_rounds.as_ref(), self.last_round)
     }
 
     /// Raises `last_round` to the highest of `rounds`.
-    pub(super) fn add_opened_rounds(&mut self, rounds: RoundSet) {
+    pub(in crate::cluster) fn add_opened_rounds(&mut self, rounds: RoundSet) {
         let mut opened = self.collect_opened_rounds() | rounds;
         opened.optimize();
         self.last_round = RoundId(opened.max().unwrap_or_default());
@@ -85,14 +85,14 @@ impl ClusterState {
     }
 
     /// Follows a registration or a removal. An aggregator with a later state suspends the cluster before it can register.
-    pub(super) fn resolve_skipped_aggregator(&mut self, name: &str) {
+    pub(in crate::cluster) fn resolve_skipped_aggregator(&mut self, name: &str) {
         if self.timelines.skipped_log.aggregators.remove(name) {
             self.kept_changed_at = self.version;
         }
     }
 
     /// Returns whether a skipped aggregator may have seen a commit after the round `id`, or a reason to keep that round.
-    pub(super) fn precedes_skipped_log(&self, id: RoundId) -> bool {
+    pub(in crate::cluster) fn precedes_skipped_log(&self, id: RoundId) -> bool {
         Some(id) <= self.timelines.skipped_log.get_last_round()
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{ClusterState, Configuration, FeatureVersion, Round, TimelineCommand};
+use crate::cluster::{ClusterState, Configuration, FeatureVersion, Round, TimelineCommand};
 use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{RoundId, RoundSet};
 use crate::model::{Model, ModelName};

@@ -3,7 +3,7 @@
 //! A deposed leader keeps the entries that it could not commit. If the other coordinators return to old disks, those
 //! entries commit after all, under versions that the lost log has used for confirmed changes. Their Raft terms differ.
 
-use super::{ClusterState, Command, FeatureVersion};
+use crate::cluster::{ClusterState, Command, FeatureVersion};
 use crate::ids::{RoundId, Version};
 use crate::protocol::metadata::{MetadataHead, Terms};
 

@@ -7,19 +7,19 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Access, ClusterState, Configuration, FeatureVersion};
+use crate::cluster::{Access, ClusterState, Configuration, FeatureVersion};
 use crate::identity::Identity;
 use crate::ids::SiteId;
 use crate::protocol::metadata::Position;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct AccessEvent {
+pub(in crate::cluster) struct AccessEvent {
     entry: Position,
     change: Change,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum Change {
+pub(in crate::cluster) enum Change {
     /// `issuer` obtained a certificate for `name` while the CAs from `first_ca_index` on were trusted.
     AdmitOperator {
         name: String,
@@ -70,7 +70,7 @@ fn list_changes(access: &Access, is_shared: impl Fn(&AccessEvent) -> bool) -> Ve
 }
 
 impl ClusterState {
-    pub(super) fn record_access_event(&mut self, change: Change) {
+    pub(in crate::cluster) fn record_access_event(&mut self, change: Change) {
         if self.is_upgraded() {
             self.access.events.push(AccessEvent { entry: self.get_position(), change });
         }

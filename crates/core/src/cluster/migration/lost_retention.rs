@@ -3,13 +3,13 @@
 //! That release encoded `all` like an unchanged setting, in the log and between coordinators. Its entries keep that
 //! effect, and the first leader of a later release logs `all` again before retention runs.
 
-use super::{ClusterState, Command, TimelineCommand};
+use crate::cluster::{ClusterState, Command, TimelineCommand};
 use crate::ids::TimelineId;
 use crate::settings::SettingValue;
 
 impl ClusterState {
     /// Collects the evidence in `command`, which is about to be applied.
-    pub(super) fn track_lost_retention(&mut self, command: &Command) {
+    pub(in crate::cluster) fn track_lost_retention(&mut self, command: &Command) {
         // Every later release begins a timeline before it serves.
         let is_first_release = !self.is_upgraded() && self.timelines.current == TimelineId::default();
         let get_kept_count = |value: &_| if let &SettingValue::KeepRounds(count) = value { Some(count) } else { None };

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{ClusterState, Configuration, FeatureVersion};
+use crate::cluster::{ClusterState, Configuration, FeatureVersion};
 use crate::error::{Error, ErrorCode, Result};
 use crate::failure_domain::has_independent_pair;
 use crate::ids::{NodeName, TimelineId, Version};

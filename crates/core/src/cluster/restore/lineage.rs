@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::ClusterState;
+use crate::cluster::ClusterState;
 use crate::ids::{TimelineId, Version};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,13 +1,13 @@
 //! Finds the model of a round to which a recovery by release 0.2.0 gave that of an imported, earlier round.
 
-use super::{ClusterState, Command, FeatureVersion, Models, Round};
+use crate::cluster::{ClusterState, Command, FeatureVersion, Models, Round};
 use crate::ids::{RoundId, RoundSet};
 use crate::model::ModelName;
 
 impl ClusterState {
     /// Follows a merge by release 0.2.0, and keeps the `previous` model of each round that only this log has committed.
     /// Only a replica that replays the merge learns them, because a snapshot of that release has just its result.
-    pub(super) fn record_replaced_models(&mut self, previous: &Models, lost_commits: &RoundSet) {
+    pub(in crate::cluster) fn record_replaced_models(&mut self, previous: &Models, lost_commits: &RoundSet) {
         // An earlier merge of diverged logs may have changed `previous`.
         if self.timelines.fork_count == 1 {
             let own_rounds = (self.collect_kept_rounds() - lost_commits).into_iter().map(RoundId);
@@ -22,7 +22,7 @@ impl ClusterState {
             .then(|| Command::RepairModels(self.replaced_models.clone().into_iter().collect()))
     }
 
-    pub(super) fn repair_models(&mut self, names: Vec<(RoundId, ModelName)>) {
+    pub(in crate::cluster) fn repair_models(&mut self, names: Vec<(RoundId, ModelName)>) {
         for (id, name) in names {
             self.replaced_models.remove(&id);
             let slice_count = self.load_manifest(id).map(|manifest| manifest.slices.len());
@@ -35,7 +35,7 @@ impl ClusterState {
     }
 
     /// Runs once, in the entry that reaches feature version 4.
-    pub(super) fn repair_round_models(&mut self) {
+    pub(in crate::cluster) fn repair_round_models(&mut self) {
         if !self.timelines.ends.values().any(|end| end.is_recovered) {
             return;
         }
@@ -55,7 +55,7 @@ impl ClusterState {
     }
 
     /// Runs once, in the entry that reaches feature version 5.
-    pub(super) fn find_ambiguous_rounds(&self) -> Vec<RoundId> {
+    pub(in crate::cluster) fn find_ambiguous_rounds(&self) -> Vec<RoundId> {
         // Only a merge of diverged logs put a model change below existing rounds.
         let ends = self.timelines.ends.values().filter(|end| end.is_recovered && self.timelines.fork_count > 0);
         let last_merged_round = ends.map(|end| end.last_ended_round).max().unwrap_or_default();

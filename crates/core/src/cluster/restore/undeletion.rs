@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde_json::json;
 
-use super::{Acceptance, ClusterState, Configuration};
+use crate::cluster::{Acceptance, ClusterState, Configuration};
 use crate::error::Result;
 use crate::ids::{RoundId, RoundSet};
 use crate::protocol::control::RoundChange;

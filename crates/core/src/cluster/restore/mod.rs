@@ -1,0 +1,22 @@
+//! Detects that the coordinators run on an old copy of their state, and recovers what the aggregators have seen since.
+//!
+//! | Stage | Modules |
+//! |---|---|
+//! | Naming the states of a log, in `Timelines` | `timeline`, `terms`, `lineage` |
+//! | Comparing them with the aggregators' | `position_reports` |
+//! | Adding a lost log's rounds | `imports`, `undeletion` |
+//! | Merging the rest of its state | `recovery`, `setting_changes`, `lost_revocations` |
+//! | Going on without some aggregators | `skipped_log` |
+
+mod imports;
+pub(super) mod lineage;
+pub(super) mod lost_revocations;
+#[cfg(test)]
+pub(crate) mod merge_tests;
+pub(super) mod position_reports;
+pub(super) mod recovery;
+pub(super) mod setting_changes;
+mod skipped_log;
+mod terms;
+pub(super) mod timeline;
+mod undeletion;
