@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::digest::Digest;
 use crate::ids::{RoundId, SiteId};
 
+/// It divides a round's traffic by the share of the sites that it invites. It is off because each round then lacks the other
+/// sites' data: turn it on if the fleet is larger than a round needs. See journal/schedule-options.md.
+///
 /// Log entries depend on the selection, so its hash must not change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sample {

@@ -61,7 +61,9 @@ pub struct SubmitOptions {
     pub updates: Option<UpdateKind>,
     /// `submit` offers weights that equal the base, and a delta of zeros.
     pub is_unchanged_allowed: bool,
-    /// `submit` refuses a round whose `min_sites` is lower, and no mask is computed from fewer sites.
+    /// `submit` refuses a round whose `min_sites` is lower, and no mask is computed from fewer sites. That keeps an
+    /// update from being read out of a small round. It is off because a high value excludes the site from rounds and turns off
+    /// masks: turn it on if the update is confidential. See journal/access-rules.md.
     pub min_cohort: Option<NonZeroU32>,
     /// Sent with the first offer. A cluster below feature version 7 ignores them.
     pub metrics: MetricValues,

@@ -393,6 +393,9 @@ pub struct RoundOptions {
 }
 
 /// The cutoff comes `grace_ms` after `site_count` sites have an offer that is not dropped, unless it comes earlier.
+///
+/// It keeps absent sites from delaying every round to its cutoff. It is off because it also excludes healthy sites that are
+/// slow: turn it on in a fleet in which some site is always absent. See journal/quorum.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Quorum {
     pub site_count: u32,
