@@ -162,8 +162,6 @@ impl MockCluster {
             },
             Request::GetRound { round } | Request::WaitRound { round, .. } => Response::Round(RoundView {
                 metrics: Default::default(),
-                metric_site_counts: Default::default(),
-                evaluation: Default::default(),
                 optimizer: None,
                 updates: Default::default(),
                 update_dtype: Default::default(),

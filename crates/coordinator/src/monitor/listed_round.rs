@@ -94,7 +94,7 @@ fn describe_round(state: &ClusterState, summary: RoundSummary) -> Option<ListedR
         last_offer_site: explanation.last_offer_site.map(|site| site.to_string()),
         outlier_sites: format_site_list(&outlier_sites),
         abort_reason: view.abort_reason,
-        metrics: view.metrics,
+        metrics: view.metrics.means,
     })
 }
 

@@ -11,7 +11,7 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::identity::Identity;
 use crate::ids::{RoundId, UnixMillis};
 use crate::metrics::{MetricMean, MetricValue, MetricValues, check_metric_count, check_metrics, compute_means};
-use crate::protocol::view::{RoundMetrics, RoundState};
+use crate::protocol::view::{MetricsView, RoundMetrics, RoundState};
 
 /// Older evaluations remain only in the record of actions.
 const MAX_EVALUATED_ROUND_COUNT: usize = 1024;
@@ -53,14 +53,14 @@ impl Round {
     }
 
     /// A site gets no mean of fewer sites than the result may have, and none of a hidden round.
-    pub(crate) fn select_metric_means(&self, reader: &Identity) -> MetricValues {
+    fn select_metric_means(&self, reader: &Identity) -> MetricValues {
         let is_visible =
             |mean: &MetricMean| reader.is_operator() || !self.is_hidden_from_sites && mean.site_count >= self.min_sites;
         let means = self.metric_means.iter().filter(|(_, mean)| is_visible(mean));
         means.map(|(name, mean)| (name.clone(), mean.mean)).collect()
     }
 
-    pub(crate) fn count_metric_sites(&self) -> BTreeMap<String, u32> {
+    fn count_metric_sites(&self) -> BTreeMap<String, u32> {
         self.metric_means.iter().map(|(name, mean)| (name.clone(), mean.site_count)).collect()
     }
 }
@@ -89,6 +89,15 @@ impl ClusterState {
         self.evaluations.0.extend((!values.is_empty()).then_some((id, values)));
         self.evaluations.evict_rounds();
         Ok(())
+    }
+
+    pub(crate) fn build_metrics_view(&self, round: &Round, reader: &Identity) -> MetricsView {
+        let is_readable = round.is_readable_by(reader);
+        MetricsView {
+            means: round.select_metric_means(reader),
+            site_counts: if reader.is_operator() { round.count_metric_sites() } else { BTreeMap::new() },
+            evaluation: if is_readable { self.get_evaluation(round.shape.round) } else { BTreeMap::new() },
+        }
     }
 
     pub fn get_evaluation(&self, id: RoundId) -> MetricValues {

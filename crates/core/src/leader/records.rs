@@ -72,9 +72,7 @@ fn build_round_record(state: &ClusterState, round: &Round) -> RoundRecord {
         abort_reason: round.abort_reason.clone(),
         layout_id: round.new_model.clone().unwrap_or_else(|| state.find_model(round.shape.round)).vector.layout_id,
         result_digest: round.compute_result_digest(),
-        metrics: round.select_metric_means(&Identity::AUTHORITY),
-        metric_site_counts: round.count_metric_sites(),
-        evaluation: state.get_evaluation(round.shape.round),
+        metrics: state.build_metrics_view(round, &Identity::AUTHORITY),
         sites: sites.into_iter().map(describe_site).collect(),
     }
 }

@@ -59,13 +59,7 @@ pub fn build_round_view(state: &ClusterState, round: &Round, reader: &Identity) 
         refused: Vec::new(),
         offers: Vec::new(),
         outliers: if reader.is_operator() { find_outliers(round) } else { Vec::new() },
-        metrics: round.select_metric_means(reader),
-        metric_site_counts: if reader.is_operator() { round.count_metric_sites() } else { BTreeMap::new() },
-        evaluation: if round.is_readable_by(reader) {
-            state.get_evaluation(round.shape.round)
-        } else {
-            BTreeMap::new()
-        },
+        metrics: state.build_metrics_view(round, reader),
         abort_reason: round.abort_reason.clone(),
         is_pinned: round.is_pinned,
         is_deleted: round.is_deleted,

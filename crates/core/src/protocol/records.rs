@@ -1,18 +1,16 @@
 //! The permanent records, as `audit` exports them, and receipts. The field names are the keys of the JSON output.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::metadata::Position;
-use super::view::{QuorumView, RoundState};
+use super::view::{MetricsView, QuorumView, RoundState};
 use crate::constant::Constant;
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode};
 use crate::geometry::{RoundKind, VectorSpec};
 use crate::ids::{RoundId, SiteId, UnixMillis, Version};
-use crate::metrics::MetricValues;
 use crate::model::Model;
 use crate::step::Optimizer;
 use crate::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
@@ -69,15 +67,8 @@ pub struct RoundRecord {
     pub abort_reason: Option<String>,
     pub layout_id: Digest,
     pub result_digest: Option<Digest>,
-    /// The weighted means of the accepted sites' metrics, once the round has committed.
-    #[serde(default)]
-    pub metrics: MetricValues,
-    /// How many sites each mean has.
-    #[serde(default)]
-    pub metric_site_counts: BTreeMap<String, u32>,
-    /// What operators have attached.
-    #[serde(default)]
-    pub evaluation: MetricValues,
+    #[serde(flatten)]
+    pub metrics: MetricsView,
     /// The invited sites, and the others that were refused.
     pub sites: Vec<SiteRecord>,
 }

@@ -116,15 +116,8 @@ pub struct RoundView {
     pub offers: Vec<OfferView>,
     /// Empty unless the reader is an operator.
     pub outliers: Vec<Outlier>,
-    /// The weighted means of the accepted sites' metrics, once the round has committed.
-    #[serde(default)]
-    pub metrics: MetricValues,
-    /// How many sites each mean has. Empty unless the reader is an operator.
-    #[serde(default)]
-    pub metric_site_counts: BTreeMap<String, u32>,
-    /// What operators have attached.
-    #[serde(default)]
-    pub evaluation: MetricValues,
+    #[serde(flatten)]
+    pub metrics: MetricsView,
     pub abort_reason: Option<String>,
     pub is_pinned: bool,
     pub is_deleted: bool,
@@ -136,6 +129,20 @@ pub struct RoundView {
     /// How many steps of a learning-rate schedule the result has, including this round's.
     #[serde(default)]
     pub learning_rate_step_count: u64,
+}
+
+/// The metrics of one round.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct MetricsView {
+    /// The weighted means of the accepted sites' metrics, once the round has committed.
+    #[serde(rename = "metrics")]
+    pub means: MetricValues,
+    /// How many sites each mean has. Empty unless the reader is an operator.
+    #[serde(rename = "metric_site_counts")]
+    pub site_counts: BTreeMap<String, u32>,
+    /// What operators have attached.
+    pub evaluation: MetricValues,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

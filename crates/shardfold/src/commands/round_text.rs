@@ -51,11 +51,13 @@ pub fn format_round(view: &RoundView) -> String {
         lines.extend(format_value_range("norm", view.offers.iter().filter_map(|offer| offer.norm)));
         lines.extend(format_value_range("magnitude", view.offers.iter().filter_map(|offer| offer.max_magnitude)));
     }
-    lines.extend(view.metrics.iter().map(|(name, &mean)| {
-        let site_count = view.metric_site_counts.get(name).map(|count| format!(" (sites: {count})"));
+    lines.extend(view.metrics.means.iter().map(|(name, &mean)| {
+        let site_count = view.metrics.site_counts.get(name).map(|count| format!(" (sites: {count})"));
         format!("  metric    {}{}", format_metric(name, mean), site_count.unwrap_or_default())
     }));
-    lines.extend(view.evaluation.iter().map(|(name, &value)| format!("  attached  {}", format_metric(name, value))));
+    lines.extend(
+        view.metrics.evaluation.iter().map(|(name, &value)| format!("  attached  {}", format_metric(name, value))),
+    );
     lines.extend(view.outliers.iter().map(|outlier| format!("  outlier   {outlier}")));
     lines.extend(view.refused.iter().map(|refusal| {
         let (reason, message) = (format_variant(&refusal.reason), sanitize_text(&refusal.message));
