@@ -11,7 +11,7 @@ use shardfold_core::cluster::{ClusterState, Command, Outcome, Resumption};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::Version;
-use shardfold_core::leader::{Attempt, Leader, ProposalId, Step, TICK_INTERVAL_MS, Topic, is_linearizable};
+use shardfold_core::leader::{Attempt, Leader, NextAction, ProposalId, TICK_INTERVAL_MS, Topic, is_linearizable};
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, RequestTag, Response};
 use shardfold_core::settings::Genesis;
 
@@ -244,10 +244,10 @@ impl Simulation {
             Proposer::Leader(proposal) => self.control.with_leader(term, |leader, _| leader.finish_proposal(proposal)),
             Proposer::Announcement => self.control.get_coordinator(term).0.is_announcing = false,
             Proposer::Call(call) => {
-                let step = self.control.with_leader(term, |leader, state| {
+                let action = self.control.with_leader(term, |leader, state| {
                     leader.complete_request(state, Some(&call.identity), &call.request, result)
                 });
-                self.follow_step(term, call, step);
+                self.follow_action(term, call, action);
             }
         }
         self.schedule_tick_if_needed(term);
@@ -344,7 +344,7 @@ impl Simulation {
 
     fn handle_call(&mut self, term: u64, call: Rc<Call>, may_wait: bool) {
         if term != self.control.term && is_linearizable(&call.request) {
-            return self.follow_step(term, call, Step::Respond(Response::NotLeader(None)));
+            return self.follow_action(term, call, NextAction::Respond(Response::NotLeader(None)));
         }
         if let (Request::Report(_), Process::Aggregator(index)) = (&call.request, call.caller)
             && term == self.control.term
@@ -354,32 +354,38 @@ impl Simulation {
         let now_ms = self.get_leader_time(term);
         let age_ms = self.events.get_now_ms() - call.attempt.sent_after_ms;
         let attempt = Attempt { sent_after_ms: now_ms.saturating_sub(age_ms), ..call.attempt };
-        let step = self.control.with_leader(term, |leader, state| {
+        let action = self.control.with_leader(term, |leader, state| {
             leader.handle_attempt(state, now_ms, Some(&call.identity), &call.request, attempt, may_wait)
         });
-        assert!(may_wait || !matches!(step, Step::Wait(_)), "{:?} waits beyond its long poll", call.request);
-        if matches!(&step, Step::Respond(Response::Status(status)) if status.healthy) {
+        assert!(may_wait || !matches!(action, NextAction::Wait(_)), "{:?} waits beyond its long poll", call.request);
+        if matches!(&action, NextAction::Respond(Response::Status(status)) if status.healthy) {
             self.check_health();
         }
-        self.follow_step(term, call, step);
+        self.follow_action(term, call, action);
         self.schedule_tick_if_needed(term);
     }
 
-    fn follow_step(&mut self, term: u64, call: Rc<Call>, step: Step) {
-        match step {
-            Step::Propose(command) => self.append_entry(term, command, Proposer::Call(call)),
-            Step::Wait(topic) => _ = self.control.get_coordinator(term).0.waiters.insert(call.id, (topic, call)),
-            Step::ReadHistory(_) => unreachable!("no simulated process lists the history"),
-            Step::Sign { .. } | Step::SignReceipt(_) => unreachable!("no simulated process requests a signature"),
-            Step::Respond(response) => self.send_datagram(Process::Leader(term), call.caller, move |simulation| {
-                let is_failure = match &response {
-                    Response::Error(error) => error.code.get_exit_code() == 5,
-                    response => matches!(response, Response::NotLeader(_)),
-                };
-                let (id, delay) = (call.id, if is_failure { RETRY_DELAY } else { 0 });
-                let response = (!is_failure).then_some(response);
-                simulation.events.schedule(call.caller, delay, move |simulation| simulation.finish_call(id, response));
-            }),
+    fn follow_action(&mut self, term: u64, call: Rc<Call>, action: NextAction) {
+        match action {
+            NextAction::Propose(command) => self.append_entry(term, command, Proposer::Call(call)),
+            NextAction::Wait(topic) => _ = self.control.get_coordinator(term).0.waiters.insert(call.id, (topic, call)),
+            NextAction::ReadHistory(_) => unreachable!("no simulated process lists the history"),
+            NextAction::Sign { .. } | NextAction::SignReceipt(_) => {
+                unreachable!("no simulated process requests a signature")
+            }
+            NextAction::Respond(response) => {
+                self.send_datagram(Process::Leader(term), call.caller, move |simulation| {
+                    let is_failure = match &response {
+                        Response::Error(error) => error.code.get_exit_code() == 5,
+                        response => matches!(response, Response::NotLeader(_)),
+                    };
+                    let (id, delay) = (call.id, if is_failure { RETRY_DELAY } else { 0 });
+                    let response = (!is_failure).then_some(response);
+                    simulation
+                        .events
+                        .schedule(call.caller, delay, move |simulation| simulation.finish_call(id, response));
+                })
+            }
         }
     }
 

@@ -19,7 +19,7 @@ use shardfold_core::fold::{Carryover, RoundFold};
 use shardfold_core::geometry::{Geometry, RoundKind};
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{DiskId, Holder, RoundId, SiteId, SliceIndex, Version};
-use shardfold_core::leader::{Leader, Step};
+use shardfold_core::leader::{Leader, NextAction};
 use shardfold_core::protocol::assignment::{Assignment, AssignmentCursor, HeldSum};
 use shardfold_core::protocol::control::{Request, Response, RoundChange, RoundOptions};
 use shardfold_core::protocol::report::{AggregatorReport, Resources, SumChanges};
@@ -160,7 +160,7 @@ impl State {
         }
     }
 
-    fn call_leader(&self, leader: &mut Leader, index: usize, request: Request) -> Step {
+    fn call_leader(&self, leader: &mut Leader, index: usize, request: Request) -> NextAction {
         let identity = Identity::Aggregator(self.aggregators[index].holder.node.clone());
         leader.handle_request(&self.cluster, 0, Some(&identity), &request, false)
     }
@@ -173,8 +173,8 @@ impl State {
         let holder = self.aggregators[index].holder.clone();
         let request = Request::PollAssignment { holder, cursor: AssignmentCursor::default() };
         match self.call_leader(&mut self.create_leader(), index, request) {
-            Step::Respond(Response::Assignment(assignment)) => *assignment,
-            step => panic!("PollAssignment led to {step:?}"),
+            NextAction::Respond(Response::Assignment(assignment)) => *assignment,
+            action => panic!("PollAssignment led to {action:?}"),
         }
     }
 

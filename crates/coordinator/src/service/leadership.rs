@@ -14,7 +14,7 @@ use shardfold_core::cluster::{ClusterState, Command, Outcome, Resumption};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, UnixMillis};
-use shardfold_core::leader::{self, Attempt, Leader, Step, TICK_INTERVAL_MS, Topic};
+use shardfold_core::leader::{self, Attempt, Leader, NextAction, TICK_INTERVAL_MS, Topic};
 use shardfold_core::protocol::control::{Request, RequestTag};
 use tokio::sync::{Mutex, Notify, oneshot, watch};
 use tokio::time::{sleep, timeout, timeout_at};
@@ -143,14 +143,14 @@ impl Leadership {
         tracing::info!(term = self.vote.leader_id.term, "no longer leading");
     }
 
-    /// Returns `Step::Respond` or `Step::Sign`, or `None` if the leadership ends first. `attempt` is on the boot clock.
+    /// Returns `NextAction::Respond` or `NextAction::Sign`, or `None` if the leadership ends first. `attempt` is on the boot clock.
     pub async fn handle_request(
         &self,
         identity: Option<&Identity>,
         request: &Request,
         attempt: Attempt,
         poll_ms: u64,
-    ) -> Option<Step> {
+    ) -> Option<NextAction> {
         let attempt = Attempt { sent_after_ms: attempt.sent_after_ms.wrapping_add(self.boot_offset_ms), ..attempt };
         self.ended.run_until_cancelled(self.run_steps(identity, request, attempt, poll_ms)).await.flatten()
     }
@@ -187,7 +187,7 @@ impl Leadership {
         request: &Request,
         attempt: Attempt,
         poll_ms: u64,
-    ) -> Option<Step> {
+    ) -> Option<NextAction> {
         let poll_deadline = tokio::time::Instant::now() + Duration::from_millis(poll_ms);
         if leader::is_linearizable(request) {
             self.wait_for_confirmation().await?;
@@ -208,17 +208,17 @@ impl Leadership {
                 if matches!(request, Request::GetStatus) {
                     decisions.leader.set_coordinator_states(self.raft_node.get_coordinator_states(&self.raft));
                 }
-                let step = decisions.leader.handle_attempt(state, now_ms, identity, request, attempt, may_wait);
+                let action = decisions.leader.handle_attempt(state, now_ms, identity, request, attempt, may_wait);
                 // Subscribing under the lock means that no tick can come between the decision and the wait.
-                let subscription = match &step {
-                    Step::Wait(topic) => Some(decisions.topics.entry(topic.clone()).or_default().subscribe()),
+                let subscription = match &action {
+                    NextAction::Wait(topic) => Some(decisions.topics.entry(topic.clone()).or_default().subscribe()),
                     _ => None,
                 };
-                (step, subscription)
+                (action, subscription)
             };
             match self.update_decisions_for(identity, handle).await {
                 (_, Some(mut subscription)) => drop(timeout_at(poll_deadline, subscription.changed()).await),
-                (Step::Propose(command), _) => {
+                (NextAction::Propose(command), _) => {
                     let caller = match command {
                         Command::Enroll { site, .. } => Some(Identity::Site { site, generation: 0 }),
                         _ => identity.cloned(),
@@ -232,11 +232,11 @@ impl Leadership {
                     };
                     return Some(self.update_decisions_for(identity, complete).await);
                 }
-                (Step::ReadHistory(page), _) => {
+                (NextAction::ReadHistory(page), _) => {
                     let response = self.history_reader.read_records(machine, move |state| page.build_response(state));
-                    return Some(Step::Respond(response.await));
+                    return Some(NextAction::Respond(response.await));
                 }
-                (step, _) => return Some(step),
+                (action, _) => return Some(action),
             }
         }
     }

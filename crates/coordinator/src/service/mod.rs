@@ -34,7 +34,7 @@ use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::NodeName;
 use shardfold_core::leader::{
-    Attempt, Step, build_leaderless_status, check_operator_role, compute_site_poll_ms, is_linearizable,
+    Attempt, NextAction, build_leaderless_status, check_operator_role, compute_site_poll_ms, is_linearizable,
 };
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::view::{ClusterStatus, Health, NodeState, RoundState};
@@ -218,7 +218,7 @@ impl Service {
         }
         match leadership.handle_request(identity, request, attempt, poll_ms).await {
             None => self.redirect_request(identity, request),
-            Some(Step::Respond(Response::Status(mut status))) => {
+            Some(NextAction::Respond(Response::Status(mut status))) => {
                 let raft_node = self.get_raft_node();
                 status.warnings.extend(raft_node.list_warnings());
                 if let Err(error) =
@@ -228,10 +228,10 @@ impl Service {
                 }
                 Response::Status(status)
             }
-            Some(Step::Respond(Response::Done)) if let Request::RemoveNode { node, .. } = request => {
+            Some(NextAction::Respond(Response::Done)) if let Request::RemoveNode { node, .. } = request => {
                 self.get_raft_node().wait_for_removal(node).await.map_or_else(Response::Error, |()| Response::Done)
             }
-            Some(Step::Respond(Response::Done)) if let Request::ReadBackup(cursor) = *request => {
+            Some(NextAction::Respond(Response::Done)) if let Request::ReadBackup(cursor) = *request => {
                 let machine = self.get_raft_node().storage.machine.clone();
                 let record = match cursor {
                     Some(after) => tokio::task::spawn_blocking(move || build_rows_record(&machine, after)).await,
@@ -242,14 +242,14 @@ impl Service {
                 };
                 record.map_or(Response::NotLeader(None), Response::BackupRecord)
             }
-            Some(Step::Respond(response)) => response,
-            Some(Step::Sign { identity, request_pem }) => {
+            Some(NextAction::Respond(response)) => response,
+            Some(NextAction::Sign { identity, request_pem }) => {
                 self.sign_request(&identity, &request_pem).unwrap_or_else(Response::Error)
             }
-            Some(Step::SignReceipt(inclusion)) => {
+            Some(NextAction::SignReceipt(inclusion)) => {
                 sign_inclusion(&self.keys.get_authority(), &inclusion).map_or_else(Response::Error, Response::Receipt)
             }
-            Some(Step::Propose(_) | Step::Wait(_) | Step::ReadHistory(_)) => {
+            Some(NextAction::Propose(_) | NextAction::Wait(_) | NextAction::ReadHistory(_)) => {
                 unreachable!("the leadership runs these steps")
             }
         }

@@ -11,7 +11,7 @@ use super::log::{LogEntry, LogKey};
 use super::memory::{ROW_BLOCK_COUNT, SUMMARY_BLOCK_COUNT};
 use super::rows::Row;
 use super::scheduler::Grants;
-use super::sum_row::Step;
+use super::sum_row::RowStep;
 use super::sums::Sums;
 
 /// A step rebases consecutive summaries until this fraction of the lanes is expected to be masked.
@@ -126,7 +126,7 @@ impl Admission {
             if let Some(entry) = summary {
                 // Each masked lane is tracked through the later summaries of its step.
                 match steps.back_mut() {
-                    Some(Step::Rebase(run))
+                    Some(RowStep::Rebase(run))
                         if masked_fraction < MAX_PENDING_LANE_FRACTION
                             && SUMMARY_BLOCK_COUNT * (run.len() + 1) <= context.memory.step_block_count =>
                     {
@@ -134,7 +134,7 @@ impl Admission {
                     }
                     _ => {
                         masked_fraction = 0.0;
-                        steps.push_back(Step::Rebase(vec![(segment, entry)]));
+                        steps.push_back(RowStep::Rebase(vec![(segment, entry)]));
                     }
                 }
                 masked_fraction += sums.mask_model.predict_fraction(&context.chain.segments[index]);
@@ -142,7 +142,7 @@ impl Admission {
             }
             let (inputs, memory) = intake.streams[index].take_complete_row();
             let keeps_summary = self.grants.segments[index].keeps_summaries;
-            steps.push_back(Step::Add { segment, inputs, memory, keeps_summary });
+            steps.push_back(RowStep::Add { segment, inputs, memory, keeps_summary });
             intake.queue_refill(index);
         }
         intake.unsummed_rows[pass_index].remove_first();

@@ -17,7 +17,7 @@ use super::job::{BadInput, BlockDigests, Failure, Source, Totals};
 use super::memory::Reservation;
 use super::passes::{Chain, SegmentId};
 use super::rows::Row;
-use super::sum_row::{Step, SumRow};
+use super::sum_row::{RowStep, SumRow};
 use crate::chain::Pass;
 use crate::digest::SliceChecksum;
 use crate::ids::{SiteId, SliceIndex};
@@ -174,7 +174,7 @@ impl<B: Clone> SliceFold<B> {
         &mut self,
         context: &mut Context<B>,
         group_index: u32,
-        mut steps: VecDeque<Step<B>>,
+        mut steps: VecDeque<RowStep<B>>,
         estimate: Option<RowEstimate>,
         [memory, _permit]: [Reservation; 2],
     ) -> TaskId {
@@ -196,8 +196,8 @@ impl<B: Clone> SliceFold<B> {
                 _permit: None,
             }
         });
-        steps.extend((pass.name.kind == SumKind::Final).then_some(Step::Divide { total_weight: pass.total_weight }));
-        steps.extend(steps.is_empty().then_some(Step::Copy));
+        steps.extend((pass.name.kind == SumKind::Final).then_some(RowStep::Divide { total_weight: pass.total_weight }));
+        steps.extend(steps.is_empty().then_some(RowStep::Copy));
         let (id, block) = (task.id, task.get_next_block());
         let totals = match (pass.upstream, self.find_upstream_task(&context.chain, group_index)) {
             (None, _) => Totals::Zero,

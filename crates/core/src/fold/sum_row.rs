@@ -16,7 +16,7 @@ use crate::geometry::get_length;
 use crate::ids::SiteId;
 use crate::rebase::MaskedSummary;
 
-pub(super) enum Step<B> {
+pub(super) enum RowStep<B> {
     Add {
         segment: Segment,
         inputs: Vec<Input<B>>,
@@ -72,7 +72,7 @@ pub(super) struct SumRow<B> {
     pub address: RowAddress,
     /// `None` while a job runs.
     pub totals: Option<Totals<B>>,
-    pub steps: VecDeque<Step<B>>,
+    pub steps: VecDeque<RowStep<B>>,
     pub estimate: Option<RowEstimate>,
     /// That of the totals, and of the upstream block or the mean for as long as it is needed. A running job holds it.
     pub memory: Reservation,
@@ -89,19 +89,21 @@ impl<B: Clone> SumRow<B> {
 
     /// Takes back the totals and their memory from a job.
     pub fn finish_job(&mut self, buffer: B, memory: &mut Reservation) {
-        self.memory.take_blocks(memory, 1 + usize::from(matches!(self.steps.back(), Some(Step::Divide { .. }))));
+        self.memory.take_blocks(memory, 1 + usize::from(matches!(self.steps.back(), Some(RowStep::Divide { .. }))));
         assert!(self.totals.replace(Totals::Running(buffer)).is_none(), "{:?} has one job at a time", self.address);
     }
 
     /// Starts the next step. Returns false if that needs more memory than is free.
     pub fn start_step(&mut self, context: &mut Context<B>) -> bool {
-        let mut masked =
-            self.steps.iter_mut().map_while(|step| if let Step::AddLanes(lanes) = step { Some(lanes) } else { None });
+        let mut masked = self
+            .steps
+            .iter_mut()
+            .map_while(|step| if let RowStep::AddLanes(lanes) = step { Some(lanes) } else { None });
         masked.all(|lanes| lanes.send_request(context, self.task, self.address));
         let (read_count, output_count) = match self.steps.front().expect("the row has a step") {
-            Step::AddLanes(lanes) if lanes.replies.contains(&None) => return lanes.request.is_some(),
-            Step::Rebase(summaries) => (SUMMARY_BLOCK_COUNT * summaries.len(), 0),
-            Step::Add { inputs, keeps_summary, .. } => {
+            RowStep::AddLanes(lanes) if lanes.replies.contains(&None) => return lanes.request.is_some(),
+            RowStep::Rebase(summaries) => (SUMMARY_BLOCK_COUNT * summaries.len(), 0),
+            RowStep::Add { inputs, keeps_summary, .. } => {
                 let read_count = inputs.iter().filter_map(Input::get_log_address).count();
                 (read_count, if *keeps_summary { SUMMARY_BLOCK_COUNT } else { 0 })
             }
@@ -111,12 +113,12 @@ impl<B: Clone> SumRow<B> {
         let mut job = FoldJob::new(self.row, self.address, reservations);
         job.is_norm_checked = context.is_norm_checked;
         let operation = match self.steps.pop_front().expect("the row has a step") {
-            Step::Add { segment, inputs, memory, keeps_summary } => {
+            RowStep::Add { segment, inputs, memory, keeps_summary } => {
                 job.set_inputs((inputs, memory));
                 job.summarized_segment = keeps_summary.then(|| segment.clone());
                 Operation::Add(segment)
             }
-            Step::Rebase(summaries) => {
+            RowStep::Rebase(summaries) => {
                 let lane_count = get_length(&context.geometry.get_block_lanes(self.address.slice, self.address.block));
                 let build_sources = |(segment, entry)| {
                     let parts = context.log.list_summary_parts(entry, lane_count).into_iter();
@@ -124,13 +126,13 @@ impl<B: Clone> SumRow<B> {
                 };
                 Operation::Rebase(summaries.into_iter().map(build_sources).collect())
             }
-            Step::AddLanes(MaskedLanes { segment, summary, replies, request, .. }) => {
+            RowStep::AddLanes(MaskedLanes { segment, summary, replies, request, .. }) => {
                 let weightings = segment.sites.iter().map(|(_, offer)| offer.get_weighting());
                 let inputs = replies.into_iter().flatten().zip(weightings).collect();
                 Operation::AddLanes(segment, summary, inputs, request.expect("the replies were requested"))
             }
-            Step::Divide { total_weight } => Operation::Divide { total_weight },
-            Step::Copy => Operation::Copy,
+            RowStep::Divide { total_weight } => Operation::Divide { total_weight },
+            RowStep::Copy => Operation::Copy,
         };
         job.add_memory(self.memory.split_blocks(self.memory.get_block_count()));
         // Only the pass's last totals are worth a copy.
@@ -143,7 +145,7 @@ impl<B: Clone> SumRow<B> {
     /// Returns the site's segment, and whether the row's next step can now start.
     pub fn insert_lanes(&mut self, site: SiteId, bytes: Vec<u8>) -> (SegmentId, bool) {
         for (index, step) in self.steps.iter_mut().enumerate() {
-            if let Step::AddLanes(lanes) = step
+            if let RowStep::AddLanes(lanes) = step
                 && let Some(position) = lanes.segment.find_position(site)
             {
                 lanes.replies[position] = Some(bytes);

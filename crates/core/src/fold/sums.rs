@@ -9,7 +9,7 @@ use super::job::{BadInput, BlockDigests, Detail, Failure, StepOutcome};
 use super::log::LogKey;
 use super::memory::Reservation;
 use super::slice::{Contribution, SliceFold, Task};
-use super::sum_row::{MaskedLanes, Step};
+use super::sum_row::{MaskedLanes, RowStep};
 use super::{Context, MAX_BATCH_COUNT, Slices};
 use crate::chain::Pass;
 use crate::digest::Digest;
@@ -172,7 +172,7 @@ impl<B: Clone> Sums<B> {
                     let packed_bytes = masked.mask.count_packed_bytes(&context.geometry, lanes.clone());
                     let input_bytes = get_length(&context.geometry.get_input_range(lanes));
                     self.mask_model.record_sample(&segment, packed_bytes as f64 / input_bytes as f64);
-                    task.get_row(block).steps.push_front(Step::AddLanes(MaskedLanes::new(
+                    task.get_row(block).steps.push_front(RowStep::AddLanes(MaskedLanes::new(
                         segment,
                         masked,
                         packed_bytes,

@@ -1,6 +1,6 @@
 //! The requests and warnings about operators and certificates.
 
-use super::Step;
+use super::NextAction;
 use super::explain::format_list;
 use crate::cluster::{ClusterState, Command};
 use crate::identity::Identity;
@@ -8,15 +8,15 @@ use crate::ids::UnixMillis;
 use crate::protocol::access::{AccessChange, CertificateRecord, EXPIRY_WARNING_MS};
 use crate::protocol::control::Response;
 
-pub(super) fn propose_change(caller: &Identity, change: AccessChange) -> Step {
-    Step::Propose(Command::ChangeAccess { caller: caller.clone(), change })
+pub(super) fn propose_change(caller: &Identity, change: AccessChange) -> NextAction {
+    NextAction::Propose(Command::ChangeAccess { caller: caller.clone(), change })
 }
 
-pub(super) fn handle_certificate_report(state: &ClusterState, record: &CertificateRecord) -> Step {
+pub(super) fn handle_certificate_report(state: &ClusterState, record: &CertificateRecord) -> NextAction {
     if state.is_certificate_new(record) {
-        Step::Propose(Command::RecordCertificate(record.clone()))
+        NextAction::Propose(Command::RecordCertificate(record.clone()))
     } else {
-        Step::Respond(Response::TrustedCas(state.access.trusted_cas))
+        NextAction::Respond(Response::TrustedCas(state.access.trusted_cas))
     }
 }
 

@@ -5,7 +5,7 @@
 //! needs no tag, so it also covers refused retries and calls that have timed out.
 
 use super::authorization::authorize_request;
-use super::{Leader, Step};
+use super::{Leader, NextAction};
 use crate::cluster::ClusterState;
 use crate::error::{Error, ErrorCode};
 use crate::identity::Identity;
@@ -36,7 +36,7 @@ impl Leader {
         request: &Request,
         attempt: Attempt,
         may_wait: bool,
-    ) -> Step {
+    ) -> NextAction {
         if !request.is_operator_change()
             || identity.is_none_or(|identity| authorize_request(state, identity, request).is_err())
         {
@@ -48,15 +48,15 @@ impl Leader {
         let is_awaited = attempt.is_repetition && now_ms <= attempt.sent_after_ms + MAX_REPETITION_AGE_MS;
         if attempt.sent_after_ms < self.last_change_at_ms && !is_awaited {
             let message = "another change has overtaken this request, so it must be repeated";
-            return Step::Respond(Response::Error(Error::new(ErrorCode::Overloaded, message)));
+            return NextAction::Respond(Response::Error(Error::new(ErrorCode::Overloaded, message)));
         }
-        let step = self.handle_request(state, now_ms, identity, request, may_wait);
-        match &step {
-            Step::Wait(_) => {}
-            Step::Respond(Response::Error(error)) if error.code.is_transient() => {}
+        let action = self.handle_request(state, now_ms, identity, request, may_wait);
+        match &action {
+            NextAction::Wait(_) => {}
+            NextAction::Respond(Response::Error(error)) if error.code.is_transient() => {}
             _ => self.record_decided_change(now_ms),
         }
-        step
+        action
     }
 
     /// Records that an operator's change was proposed or refused.

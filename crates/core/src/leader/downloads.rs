@@ -1,7 +1,7 @@
 //! Answers `GetDownload`: selects the round, checks the reader's access, and logs the reader before it gets the keys.
 
 use super::requests::wait_or_respond;
-use super::{Leader, Step, Topic};
+use super::{Leader, NextAction, Topic};
 use crate::cluster::{ClusterState, Command};
 use crate::error::{Error, ErrorCode, Result};
 use crate::identity::Identity;
@@ -17,7 +17,7 @@ impl Leader {
         reader: ReaderId,
         version: Option<ResultVersion>,
         may_wait: bool,
-    ) -> Result<Step> {
+    ) -> Result<NextAction> {
         let latest = state.find_latest_readable_round(identity);
         let latest = match (selector, state.check_latest_round(latest)) {
             (RoundSelector::Latest, Err(error)) => return Err(error),
@@ -49,8 +49,8 @@ impl Leader {
         let names = [Some(download.name), download.previous, download.frozen.map(|key| key.name)];
         let rounds = state.list_unrecorded_reads(names.into_iter().flatten().map(|name| name.round), identity);
         if !rounds.is_empty() {
-            return Ok(Step::Propose(Command::RecordReader { rounds, reader: identity.clone() }));
+            return Ok(NextAction::Propose(Command::RecordReader { rounds, reader: identity.clone() }));
         }
-        Ok(Step::Respond(Response::Download(download.into())))
+        Ok(NextAction::Respond(Response::Download(download.into())))
     }
 }

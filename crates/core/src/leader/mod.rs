@@ -94,8 +94,8 @@ pub enum Topic {
 
 /// What the coordinator does next with a request.
 #[derive(Clone, Debug, PartialEq)]
-#[allow(clippy::large_enum_variant, reason = "a step lives only until the coordinator follows it")]
-pub enum Step {
+#[allow(clippy::large_enum_variant, reason = "an action lives only until the coordinator follows it")]
+pub enum NextAction {
     Respond(Response),
     /// Log the command, and pass the result of applying it to `Leader::complete_request`.
     Propose(Command),

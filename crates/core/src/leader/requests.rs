@@ -8,7 +8,7 @@ use super::records::{HistoryPage, build_inclusion};
 use super::round_options::check_new_options;
 use super::step::build_step_abort;
 use super::views::build_round_view;
-use super::{Leader, Step, Topic};
+use super::{Leader, NextAction, Topic};
 use crate::cluster::{ClusterState, Command, Outcome, Round};
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
@@ -48,7 +48,12 @@ fn build_directory(state: &ClusterState, identity: &Identity) -> Response {
     Response::Directory { nodes, settings: state.build_effective_settings() }
 }
 
-fn handle_offer(state: &ClusterState, now_ms: UnixMillis, identity: &Identity, request: &Request) -> Result<Step> {
+fn handle_offer(
+    state: &ClusterState,
+    now_ms: UnixMillis,
+    identity: &Identity,
+    request: &Request,
+) -> Result<NextAction> {
     let &Request::Offer { round: id, offer, layout_id, base, waited_ms, ref metrics } = request else {
         unreachable!("the caller matched")
     };
@@ -63,7 +68,9 @@ fn handle_offer(state: &ClusterState, now_ms: UnixMillis, identity: &Identity, r
     if let Some(reply) = round.get_settled_reply(site, offer) {
         reply?;
         round.check_repeated_content_proof(site, offer)?;
-        return round.check_repeated_declaration(site, offer.updates, base).map(|()| Step::Respond(Response::Done));
+        return round
+            .check_repeated_declaration(site, offer.updates, base)
+            .map(|()| NextAction::Respond(Response::Done));
     }
     state.check_base(base.filter(|&base| round.base.is_none() && base >= id))?;
     // A cold round's record never changes, so its refusal is not logged.
@@ -73,18 +80,18 @@ fn handle_offer(state: &ClusterState, now_ms: UnixMillis, identity: &Identity, r
     if state.is_offer_age_uncertain(round, now_ms, waited_ms) {
         return Err(build_resumption_error());
     }
-    Ok(Step::Propose(Command::Offer { round: id, site, offer, base, waited_ms, metrics: metrics.clone() }))
+    Ok(NextAction::Propose(Command::Offer { round: id, site, offer, base, waited_ms, metrics: metrics.clone() }))
 }
 
 /// A delayed request can only drop the site, which a resumed submit then reports.
-fn handle_withdrawal(state: &ClusterState, identity: &Identity, id: RoundId) -> Result<Step> {
+fn handle_withdrawal(state: &ClusterState, identity: &Identity, id: RoundId) -> Result<NextAction> {
     let round = &*state.load_round(id)?;
     let site = get_participant(round, identity)?;
     if round.get_site_outcome(site) != SiteOutcome::Uploading {
-        return Ok(Step::Respond(Response::Done));
+        return Ok(NextAction::Respond(Response::Done));
     }
     let reason = Error::new(ErrorCode::DroppedBadData, format!("site {site} could not read its update in round {id}"));
-    Ok(Step::Propose(Command::DropSites { round: id, drops: vec![(site, reason)] }))
+    Ok(NextAction::Propose(Command::DropSites { round: id, drops: vec![(site, reason)] }))
 }
 
 /// The caller repeats its request to this coordinator.
@@ -98,14 +105,14 @@ fn handle_enrollment(
     site: SiteId,
     secret: &str,
     request_pem: &str,
-) -> Result<Step> {
+) -> Result<NextAction> {
     let [secret_hash, request_hash] = [secret, request_pem].map(|text| Digest::hash_parts(&[text.as_bytes()]));
     // Checking first keeps a peer without a certificate from growing the log.
     state.check_enrollment(now_ms, site, secret_hash, request_hash)?;
-    Ok(Step::Propose(Command::Enroll { site, secret_hash, request_hash }))
+    Ok(NextAction::Propose(Command::Enroll { site, secret_hash, request_hash }))
 }
 
-fn handle_issuance(state: &ClusterState, subject: &Identity, request_pem: &str) -> Result<Step> {
+fn handle_issuance(state: &ClusterState, subject: &Identity, request_pem: &str) -> Result<NextAction> {
     if !is_known(state, subject) {
         return Err(Error::new(ErrorCode::NotFound, format!("{subject} does not exist or is revoked")));
     }
@@ -113,7 +120,7 @@ fn handle_issuance(state: &ClusterState, subject: &Identity, request_pem: &str) 
         Identity::Site { site, .. } => state.get_site_identity(site),
         _ => subject.clone(),
     };
-    Ok(Step::Sign { identity, request_pem: request_pem.into() })
+    Ok(NextAction::Sign { identity, request_pem: request_pem.into() })
 }
 
 fn is_awaited_round(round: &Round, after: RoundId, identity: &Identity) -> bool {
@@ -124,8 +131,8 @@ fn is_awaited_round(round: &Round, after: RoundId, identity: &Identity) -> bool 
     round.shape.round > after && round.state == RoundState::Open && !round.is_unannounced() && is_invited
 }
 
-pub(super) fn wait_or_respond(may_wait: bool, topic: Topic, response: impl FnOnce() -> Response) -> Step {
-    if may_wait { Step::Wait(topic) } else { Step::Respond(response()) }
+pub(super) fn wait_or_respond(may_wait: bool, topic: Topic, response: impl FnOnce() -> Response) -> NextAction {
+    if may_wait { NextAction::Wait(topic) } else { NextAction::Respond(response()) }
 }
 
 impl Leader {
@@ -137,7 +144,7 @@ impl Leader {
         identity: Option<&Identity>,
         request: &Request,
         may_wait: bool,
-    ) -> Step {
+    ) -> NextAction {
         self.advance_to(state, now_ms);
         let result = match (identity, request) {
             (_, Request::Enroll { .. }) if self.is_resuming() => Err(build_resumption_error()),
@@ -149,14 +156,14 @@ impl Leader {
                 .and_then(|()| self.dispatch_request(state, identity, request, may_wait)),
         };
         let result = match &result {
-            Ok(Step::Propose(command)) => state.check_feature_version(command).and(result),
+            Ok(NextAction::Propose(command)) => state.check_feature_version(command).and(result),
             _ => result,
         };
         match result {
-            Ok(Step::Propose(_)) if self.is_resuming() => {
+            Ok(NextAction::Propose(_)) if self.is_resuming() => {
                 wait_or_respond(may_wait, Topic::Reports, || Response::Error(build_resumption_error()))
             }
-            result => result.unwrap_or_else(|error| Step::Respond(Response::Error(error))),
+            result => result.unwrap_or_else(|error| NextAction::Respond(Response::Error(error))),
         }
     }
 
@@ -167,15 +174,19 @@ impl Leader {
         caller: Option<&Identity>,
         request: &Request,
         result: Result<Outcome>,
-    ) -> Step {
+    ) -> NextAction {
         // Only operators open and change rounds.
         let show_round = |id| {
-            Ok(Step::Respond(Response::Round(build_round_view(state, &*state.load_round(id)?, &Identity::AUTHORITY))))
+            Ok(NextAction::Respond(Response::Round(build_round_view(
+                state,
+                &*state.load_round(id)?,
+                &Identity::AUTHORITY,
+            ))))
         };
-        let step = result.and_then(|outcome| match (outcome, request) {
+        let action = result.and_then(|outcome| match (outcome, request) {
             (Outcome::Opened(round), _)
             | (_, &(Request::ChangeRound { round, .. } | Request::AttachMetrics { round, .. })) => show_round(round),
-            (Outcome::Registered(incarnation), _) => Ok(Step::Respond(Response::Registered(incarnation))),
+            (Outcome::Registered(incarnation), _) => Ok(NextAction::Respond(Response::Registered(incarnation))),
             (_, Request::Enroll { site, request_pem, .. }) => {
                 handle_issuance(state, &state.get_site_identity(*site), request_pem)
             }
@@ -188,17 +199,19 @@ impl Leader {
             {
                 handle_issuance(state, &Identity::build_operator_with_role(name, generation, *role), request_pem)
             }
-            (_, Request::ReportCertificate(_)) => Ok(Step::Respond(Response::TrustedCas(state.get_trusted_cas()))),
+            (_, Request::ReportCertificate(_)) => {
+                Ok(NextAction::Respond(Response::TrustedCas(state.get_trusted_cas())))
+            }
             (_, &Request::GetDownload { selector, reader, version }) if let Some(identity) = caller => {
                 match self.handle_download(state, identity, selector, reader, version, false)? {
                     // A later round has committed meanwhile, so the caller asks again.
-                    Step::Propose(_) => Ok(Step::Respond(Response::Pending)),
-                    step => Ok(step),
+                    NextAction::Propose(_) => Ok(NextAction::Respond(Response::Pending)),
+                    action => Ok(action),
                 }
             }
-            (Outcome::Done | Outcome::Generation(_), _) => Ok(Step::Respond(Response::Done)),
+            (Outcome::Done | Outcome::Generation(_), _) => Ok(NextAction::Respond(Response::Done)),
         });
-        step.unwrap_or_else(|error| Step::Respond(Response::Error(error)))
+        action.unwrap_or_else(|error| NextAction::Respond(Response::Error(error)))
     }
 
     fn dispatch_request(
@@ -207,9 +220,9 @@ impl Leader {
         identity: &Identity,
         request: &Request,
         may_wait: bool,
-    ) -> Result<Step> {
-        let respond = Step::Respond;
-        let propose = Step::Propose;
+    ) -> Result<NextAction> {
+        let respond = NextAction::Respond;
+        let propose = NextAction::Propose;
         if let Identity::Site { site, .. } = *identity {
             let now_ms = self.clock.get_wall_time();
             let activity = self.observations.record_contact(state, site, now_ms);
@@ -291,8 +304,8 @@ impl Leader {
                     None => wait_or_respond(may_wait, Topic::Rounds, || Response::Pending),
                 }
             }
-            Request::ListRounds => Step::ReadHistory(HistoryPage::Summaries { before: RoundId(u64::MAX) }),
-            Request::ListRoundsBefore { round } => Step::ReadHistory(HistoryPage::Summaries { before: *round }),
+            Request::ListRounds => NextAction::ReadHistory(HistoryPage::Summaries { before: RoundId(u64::MAX) }),
+            Request::ListRoundsBefore { round } => NextAction::ReadHistory(HistoryPage::Summaries { before: *round }),
             Request::GetDownload { selector, reader, version } => {
                 self.handle_download(state, identity, *selector, *reader, *version, may_wait)?
             }
@@ -353,17 +366,19 @@ impl Leader {
                     let mut changed = state.clone();
                     let round = changed.open_model_change(request_id, model.clone(), is_f32)?;
                     if may_wait && !self.has_current_reports(state) {
-                        return Ok(Step::Wait(Topic::Reports));
+                        return Ok(NextAction::Wait(Topic::Reports));
                     }
                     self.claim_capacity(&changed, changed.get_round(round)?)?;
                 }
                 propose(command)
             }
-            &Request::ListRoundRecords { after } => Step::ReadHistory(HistoryPage::Records { after }),
-            &Request::ListActions { after } => Step::ReadHistory(HistoryPage::Actions { after }),
-            &Request::ListReaders { after } => Step::ReadHistory(HistoryPage::Readers { after }),
+            &Request::ListRoundRecords { after } => NextAction::ReadHistory(HistoryPage::Records { after }),
+            &Request::ListActions { after } => NextAction::ReadHistory(HistoryPage::Actions { after }),
+            &Request::ListReaders { after } => NextAction::ReadHistory(HistoryPage::Readers { after }),
             Request::GetRecordGaps => respond(Response::RecordGaps(state.find_record_gaps())),
-            &Request::GetReceipt { round, site } => Step::SignReceipt(build_inclusion(state, identity, round, site)?),
+            &Request::GetReceipt { round, site } => {
+                NextAction::SignReceipt(build_inclusion(state, identity, round, site)?)
+            }
             &Request::ChangeRound { round, change } => propose(Command::ChangeRound { round, change }),
             Request::AttachMetrics { round, metrics } => {
                 check_metrics(metrics)?;
@@ -398,7 +413,7 @@ impl Leader {
                 let checked_index = self.aggregators.find_index(node).filter(|_| !force);
                 let checked_at = checked_index.map(|_| state.version);
                 match checked_index.map(|index| self.check_removal(state, index)) {
-                    Some(Err(_)) if may_wait && self.aggregators.is_any_unknown() => Step::Wait(Topic::Reports),
+                    Some(Err(_)) if may_wait && self.aggregators.is_any_unknown() => NextAction::Wait(Topic::Reports),
                     Some(Err(error)) => return Err(error),
                     _ => propose(Command::RemoveNode { node: node.clone(), checked_at }),
                 }
@@ -448,7 +463,7 @@ impl Leader {
         known_serial: u64,
         report: &SiteReport,
         may_wait: bool,
-    ) -> Result<Step> {
+    ) -> Result<NextAction> {
         if known_serial != 0 && id > state.last_round {
             return Err(Error::new(ErrorCode::Unavailable, format!("this coordinator has not applied round {id}")));
         }
@@ -472,7 +487,7 @@ impl Leader {
             live.sites.record_heartbeat(site, report, &self.aggregators, self.clock.get_now());
             // A new leader learns the site ranges from the first reports. Replying earlier would disconnect the site.
             if may_wait && known_serial != 0 && live.is_inherited {
-                return Ok(Step::Wait(Topic::SiteRanges));
+                return Ok(NextAction::Wait(Topic::SiteRanges));
             }
         }
         let is_unchanged = self.compute_site_serial(round, site) == known_serial;
@@ -493,14 +508,14 @@ impl Leader {
         build_round: impl FnOnce() -> Result<Round>,
         command: Command,
         may_wait: bool,
-    ) -> Result<Step> {
+    ) -> Result<NextAction> {
         if state.find_opened_round(request_id).is_none() && state.get_live_round().is_none() {
             let capacity = self.claim_capacity(state, &build_round()?);
             if may_wait && (capacity.is_err() || !self.has_current_reports(state)) {
-                return Ok(Step::Wait(Topic::Reports));
+                return Ok(NextAction::Wait(Topic::Reports));
             }
             capacity?;
         }
-        Ok(Step::Propose(command))
+        Ok(NextAction::Propose(command))
     }
 }

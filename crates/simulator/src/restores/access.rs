@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use shardfold_core::identity::Identity;
-use shardfold_core::leader::Step;
+use shardfold_core::leader::NextAction;
 use shardfold_core::protocol::access::AccessChange;
 use shardfold_core::protocol::control::{NewSite, Request, Response};
 use shardfold_core::role::OperatorRole;
@@ -64,7 +64,7 @@ impl Cluster {
     }
 
     fn request_certificate(&mut self, caller: &Certificate, request: &Request) -> Option<Identity> {
-        let Step::Sign { identity, .. } = self.call_leader(&caller.identity, request) else { return None };
+        let NextAction::Sign { identity, .. } = self.call_leader(&caller.identity, request) else { return None };
         let is_own = identity.to_string() == caller.identity.to_string();
         let is_admin = |identity: &Identity| identity.check_role(OperatorRole::Admin).is_ok();
         assert!(is_admin(&caller.identity) || is_own && !is_admin(&identity), "a reader has obtained {identity:?}");
@@ -74,7 +74,7 @@ impl Cluster {
 
     /// `request` revokes each certificate of `owner`, of any generation, other than the caller's.
     fn revoke_certificates(&mut self, caller: &Identity, request: &Request, owner: &Identity) {
-        if self.call_leader(caller, request) == Step::Respond(Response::Done) {
+        if self.call_leader(caller, request) == NextAction::Respond(Response::Done) {
             for Certificate { identity, is_revoked } in &mut self.certificates {
                 *is_revoked |= identity != caller && identity.to_string() == owner.to_string();
             }

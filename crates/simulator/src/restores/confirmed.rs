@@ -5,7 +5,7 @@ use shardfold_core::cluster::Command;
 use shardfold_core::constant::Constant;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, RoundSet};
-use shardfold_core::leader::Step;
+use shardfold_core::leader::NextAction;
 use shardfold_core::metrics::MetricValue;
 use shardfold_core::protocol::control::{Request, Response, RoundSelector};
 use shardfold_core::settings::SettingValue;
@@ -34,8 +34,8 @@ impl Cluster {
     pub(super) fn check_latest_round(&mut self) {
         let request =
             Request::GetDownload { selector: RoundSelector::Latest, reader: 0, version: Some(Default::default()) };
-        let step = self.call_leader(&Identity::AUTHORITY, &request);
-        let is_refused = matches!(step, Step::Respond(Response::Error(error)) if error.code.is_retryable());
+        let action = self.call_leader(&Identity::AUTHORITY, &request);
+        let is_refused = matches!(action, NextAction::Respond(Response::Error(error)) if error.code.is_retryable());
         if !is_refused && !self.has_block_snapshots && !self.has_destroyed_log {
             assert_eq!(
                 self.state.get_last_committed_round(),

@@ -18,7 +18,7 @@ use shardfold_core::cluster::{ClusterState, Command, History, MemoryHistory, Out
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{DiskId, Holder, TimelineId, Version};
-use shardfold_core::leader::{Leader, Step};
+use shardfold_core::leader::{Leader, NextAction};
 use shardfold_core::protocol::control::{Quorum, Request};
 use shardfold_core::settings::NodeSpec;
 
@@ -219,14 +219,14 @@ impl Cluster {
         Leader::new("coordinator".into(), &self.state, self.now_ms, 0)
     }
 
-    fn call_leader(&mut self, caller: &Identity, request: &Request) -> Step {
+    fn call_leader(&mut self, caller: &Identity, request: &Request) -> NextAction {
         let mut leader = self.elect_leader();
         match leader.handle_request(&self.state, self.now_ms, Some(caller), request, false) {
-            Step::Propose(command) => {
+            NextAction::Propose(command) => {
                 let result = self.apply_command(Some(caller), command);
                 leader.complete_request(&self.state, Some(caller), request, result)
             }
-            step => step,
+            action => action,
         }
     }
 }

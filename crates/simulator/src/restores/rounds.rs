@@ -9,7 +9,7 @@ use shardfold_core::cluster::{Acceptance, Command, Round, SliceCopies};
 use shardfold_core::digest::Digest;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::RoundId;
-use shardfold_core::leader::Step;
+use shardfold_core::leader::NextAction;
 use shardfold_core::protocol::control::{Request, Response, RoundChange, RoundSelector};
 use shardfold_core::sum_name::SumName;
 
@@ -18,7 +18,7 @@ use crate::recovery::RecoveryOutcome;
 use crate::training::draw_opening;
 
 /// The model and the slice digests that the first reader of each result got, by the first of those digests.
-pub(super) type Results = BTreeMap<Digest, (Step, Vec<Digest>)>;
+pub(super) type Results = BTreeMap<Digest, (NextAction, Vec<Digest>)>;
 
 impl Cluster {
     pub(super) fn advance_rounds(&mut self) {
@@ -83,14 +83,16 @@ impl Cluster {
         self.apply_command(None, Command::Accept(acceptance)).expect("the holders are current");
     }
 
-    fn read_result(&mut self, round: RoundId) -> (Step, Vec<Digest>) {
+    fn read_result(&mut self, round: RoundId) -> (NextAction, Vec<Digest>) {
         let request = Request::GetDownload {
             selector: RoundSelector::Exactly(round),
             reader: 0,
             version: Some(Default::default()),
         };
-        let step = self.call_leader(&Identity::AUTHORITY, &request);
-        let Step::Respond(Response::Download(download)) = step else { panic!("P1: GetDownload got {step:?}") };
+        let action = self.call_leader(&Identity::AUTHORITY, &request);
+        let NextAction::Respond(Response::Download(download)) = action else {
+            panic!("P1: GetDownload got {action:?}")
+        };
         let slice_count = self.state.find_model(round).build_full_geometry(download.kind).slice_count;
         assert_eq!(download.slices.len(), slice_count as usize, "P1: round {round} does not match its model");
         let model =

@@ -34,7 +34,7 @@ fn no_reply_names_a_round_before_its_announcement() {
     ];
     assert_eq!(harness.call(&site, NEXT_ROUND), Response::Pending);
     for request in requests.iter().chain([&Request::Decline { round: ROUND }]) {
-        assert_eq!(harness.handle_request(&site, request, true), Step::Wait(Topic::Rounds));
+        assert_eq!(harness.handle_request(&site, request, true), NextAction::Wait(Topic::Rounds));
         assert_eq!(harness.get_error_code(&site, request.clone()), Some(ErrorCode::Overloaded));
     }
 

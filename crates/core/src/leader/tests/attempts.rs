@@ -29,10 +29,10 @@ fn send_attempt(harness: &mut Harness, request: &Request, attempt: Attempt) -> O
     let Fixture { state, now_ms } = &mut harness.fixture;
     let error =
         match harness.leader.handle_attempt(state, *now_ms, Some(&Identity::FIRST_OPERATOR), request, attempt, false) {
-            Step::Propose(command) => {
+            NextAction::Propose(command) => {
                 state.apply_request(Version(state.version.0 + 1), *now_ms, command, attempt.tag).err()
             }
-            Step::Respond(Response::Error(error)) => Some(error),
+            NextAction::Respond(Response::Error(error)) => Some(error),
             _ => None,
         };
     error.map(|error| error.code)

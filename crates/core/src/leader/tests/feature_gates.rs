@@ -62,9 +62,9 @@ fn new_changes_need_version_7() {
             Request::AttachMetrics { round: ROUND, metrics: build_metrics() },
         ] {
             let code = match harness.handle_request(&Identity::FIRST_OPERATOR, &request, false) {
-                Step::Propose(_) => None,
-                Step::Respond(Response::Error(error)) => Some(error.code),
-                step => panic!("{request:?} led to {step:?}"),
+                NextAction::Propose(_) => None,
+                NextAction::Respond(Response::Error(error)) => Some(error.code),
+                action => panic!("{request:?} led to {action:?}"),
             };
             assert_eq!(code, expected, "{request:?}");
         }

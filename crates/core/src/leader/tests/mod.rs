@@ -17,7 +17,7 @@ mod third_copies;
 
 use std::collections::BTreeSet;
 
-use super::{Leader, Step, TICK_INTERVAL_MS};
+use super::{Leader, NextAction, TICK_INTERVAL_MS};
 use crate::cluster::Command;
 use crate::cluster::tests::{Fixture, build_options, get_name};
 use crate::digest::Digest;
@@ -80,21 +80,21 @@ impl Harness {
         self.leader = Leader::new("coordinator".into(), &self.fixture.state, self.fixture.now_ms, 1000);
     }
 
-    fn handle_request(&mut self, identity: &Identity, request: &Request, may_wait: bool) -> Step {
+    fn handle_request(&mut self, identity: &Identity, request: &Request, may_wait: bool) -> NextAction {
         self.leader.handle_request(&self.fixture.state, self.fixture.now_ms, Some(identity), request, may_wait)
     }
 
     fn call(&mut self, identity: &Identity, request: Request) -> Response {
-        let mut step = self.handle_request(identity, &request, false);
-        if let Step::Propose(command) = step {
+        let mut action = self.handle_request(identity, &request, false);
+        if let NextAction::Propose(command) = action {
             let result = self.fixture.apply(command);
             self.fixture.announce_round();
-            step = self.leader.complete_request(&self.fixture.state, Some(identity), &request, result);
+            action = self.leader.complete_request(&self.fixture.state, Some(identity), &request, result);
         }
-        if let Step::ReadHistory(page) = step {
+        if let NextAction::ReadHistory(page) = action {
             return page.build_response(&self.fixture.state);
         }
-        let Step::Respond(response) = step else { panic!("{request:?} led to {step:?}") };
+        let NextAction::Respond(response) = action else { panic!("{request:?} led to {action:?}") };
         response
     }
 

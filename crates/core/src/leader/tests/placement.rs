@@ -168,7 +168,7 @@ fn refuse_the_second_concurrent_removal_of_a_slices_holders() {
     let holders = (0..8).filter(|&index| !harness.scripts[index].sums.is_empty());
     let requests: Vec<_> = holders.map(|index| Request::RemoveNode { node: get_name(index), force: false }).collect();
     let steps = [0, 1].map(|index| harness.handle_request(&Identity::FIRST_OPERATOR, &requests[index], false));
-    let [Step::Propose(first), Step::Propose(second)] = steps else { panic!("{steps:?}") };
+    let [NextAction::Propose(first), NextAction::Propose(second)] = steps else { panic!("{steps:?}") };
     harness.fixture.commit(first);
     assert!(harness.fixture.apply(second).unwrap_err().code.is_retryable());
     assert_eq!(harness.get_error_code(&Identity::FIRST_OPERATOR, requests[1].clone()), Some(ErrorCode::Conflict));

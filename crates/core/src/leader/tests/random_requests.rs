@@ -205,11 +205,11 @@ impl Generator {
 impl Harness {
     fn send_request(&mut self, identity: &Identity, request: Request) {
         match self.handle_request(identity, &request, false) {
-            Step::Propose(command) => {
+            NextAction::Propose(command) => {
                 let result = self.fixture.apply(command);
                 self.leader.complete_request(&self.fixture.state, Some(identity), &request, result);
             }
-            Step::ReadHistory(page) => drop(page.build_response(&self.fixture.state)),
+            NextAction::ReadHistory(page) => drop(page.build_response(&self.fixture.state)),
             _ => {}
         }
     }

@@ -40,8 +40,8 @@ fn refuse_requests_of_other_roles() {
     for (identity, request) in cases {
         assert_eq!(harness.get_error_code(identity, request.clone()), Some(ErrorCode::Unauthorized), "{request:?}");
     }
-    let step = harness.leader.handle_request(&harness.fixture.state, 0, None, &Request::GetDirectory, true);
-    assert!(matches!(step, Step::Respond(Response::Error(_))));
+    let action = harness.leader.handle_request(&harness.fixture.state, 0, None, &Request::GetDirectory, true);
+    assert!(matches!(action, NextAction::Respond(Response::Error(_))));
 }
 
 #[test]
@@ -52,11 +52,13 @@ fn refuse_old_certificate_after_a_revoked_site_is_restored() {
     harness.call(&Identity::FIRST_OPERATOR, Request::AddSites(vec![site]));
     assert_eq!(harness.get_error_code(&get_site_identity(1), Request::ListRounds), Some(ErrorCode::Unauthorized));
     let request = Request::IssueCertificate { identity: get_site_identity(1), request_pem: String::new() };
-    let Step::Propose(command) = harness.handle_request(&Identity::FIRST_OPERATOR, &request, true) else { panic!() };
+    let NextAction::Propose(command) = harness.handle_request(&Identity::FIRST_OPERATOR, &request, true) else {
+        panic!()
+    };
     let result = harness.fixture.apply(command);
-    let step =
+    let action =
         harness.leader.complete_request(&harness.fixture.state, Some(&Identity::FIRST_OPERATOR), &request, result);
-    let Step::Sign { identity, .. } = step else { panic!() };
+    let NextAction::Sign { identity, .. } = action else { panic!() };
     assert_eq!(harness.get_error_code(&identity, Request::ListRounds), None);
 }
 

@@ -528,9 +528,12 @@ fn keep_site_view_across_a_change_of_leader() {
     harness.run_tick();
     let round = harness.fixture.state.last_round;
     let request = Request::PollSite { round, known_serial: view.serial, report: SiteReport::default() };
-    assert_eq!(harness.handle_request(&get_site_identity(100), &request, true), Step::Wait(Topic::SiteRanges));
+    assert_eq!(harness.handle_request(&get_site_identity(100), &request, true), NextAction::Wait(Topic::SiteRanges));
     harness.run_for(REPORT_INTERVAL_MS);
-    assert_eq!(harness.handle_request(&get_site_identity(100), &request, true), Step::Wait(Topic::Site(SiteId(100))));
+    assert_eq!(
+        harness.handle_request(&get_site_identity(100), &request, true),
+        NextAction::Wait(Topic::Site(SiteId(100)))
+    );
 }
 
 #[test]
