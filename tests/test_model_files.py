@@ -238,3 +238,21 @@ def test_previous_release_reads_the_tensors_and_cannot_remove_the_files(cluster,
     run_previous("model", "publish", paths[2], "--slices", 3).expect_error(EXIT_REFUSED, "remove the model's")
     run_previous("model", "publish", paths[2]).expect_success()
     assert fetch_files(cluster) == FILES
+
+
+def test_publishing_equal_files_replaces_lost_ones(cluster, paths, tmp_path):
+    aggregators = cluster.list_nodes("aggregator")
+    for node in aggregators:
+        cluster.wipe_disk(node)
+    cluster.start_nodes(*aggregators)
+    averaged = cluster.run_round(paths, WEIGHTS)
+    check_round(cluster, averaged, compute_mean(paths))
+    assert fetch_files(cluster, averaged, files="skip") == {}
+    failures = [
+        (cluster.start_command("fetch", tmp_path / "lost", site=1), "--files skip"),
+        (cluster.start_command("model", "publish", paths[1], slices=2), "--files or --no-files"),
+    ]
+    for process, advice in failures:
+        assert advice in process.wait_for_exit().last_line["message"]
+    assert not (tmp_path / "lost").exists()
+    assert fetch_files(cluster, publish_model(cluster, paths[1], "--files", tmp_path / "first")) == FILES
