@@ -25,7 +25,7 @@ can delete the previous checkpoint before the update is durable. It also runs on
 | Offer first, and after a kill train the round again only to recover the optimizer | Not built. It needs the old base, which retention can have deleted, and deterministic kernels |
 | Save both, write a marker, then offer | Chosen. Without the marker, the restart discards the update, which nobody has seen |
 
-The price is that the upload does not overlap the checkpoint. That pause was not measured on a large model.
+The price is that the upload does not overlap the checkpoint. That pause was not measured on a large model. `save_checkpoints=False` avoids it, and gives up exact restarts.
 
 An evaluation draws a seed for its data loader from the global generator. It follows the checkpoint, so a restart skips that draw, and dropout then differs. The callback
 therefore restores the checkpoint's generators after such an evaluation. The loop's own retries drew from Python's global generator too, and no longer do.
@@ -56,6 +56,9 @@ It does so only where the module is too narrow, which was an error before. Using
 - The first reference used GPT-2, whose loss the Trainer divides by the unshifted label count. The tests use Llama.
 
 Removing the restore of the generators, the empty batches or the emptying of ZeRO's cache each fails a test. The last moves the result by only 0.0002.
+
+With distilgpt2 and the commands of the tutorials, three rounds of five steps lowered site 2's held-out loss from 5.512 to 4.763 with DiLoCo, and to 4.915 with LoRA (one run each).
+Both sites saved the cluster's file, byte for byte. A first run found that the example needed a padding token, which the tests' tokenizer has.
 
 ## Untried
 

@@ -105,7 +105,8 @@ class ShardfoldCallback(TrainerCallback):
 
     `client` is a `Client` or the site's profile. `weight` defaults to the steps times the total batch size.
     `state_directory` defaults to `_shardfold` in the Trainer's `output_dir`. It has a checkpoint for the last
-    update, from which `train` resumes. `model` defaults to the Trainer's. Other arguments go to `SiteLoop`.
+    update, from which `train` resumes, unless `save_checkpoints` is false.
+    `model` defaults to the Trainer's. Other arguments go to `SiteLoop`.
     """
 
     def __init__(
@@ -115,6 +116,7 @@ class ShardfoldCallback(TrainerCallback):
         local_steps: int,
         weight: int | None = None,
         state_directory: FilePath | None = None,
+        save_checkpoints: bool = True,
         model: SiteModel | None = None,
         **loop_options: Any,
     ) -> None:
@@ -134,6 +136,7 @@ class ShardfoldCallback(TrainerCallback):
         self._local_steps = local_steps
         self._weight = None if weight is None else convert_weight(weight)
         self._state_directory = state_directory
+        self._save_checkpoints = save_checkpoints
         self._model = model
         self._loop_options = loop_options
         self._cleanup: ExitStack | None = None
@@ -151,7 +154,8 @@ class ShardfoldCallback(TrainerCallback):
         )
         directory = Path(self._state_directory or Path(trainer.args.output_dir or ".", STATE_DIRECTORY_NAME))
         self._options = {"group": group, "state_directory": directory, **self._loop_options}
-        self._checkpoint = find_trainer_checkpoint(find_checkpoint(directory, group=self._options["group"]))
+        checkpoint = find_checkpoint(directory, group=self._options["group"])
+        self._checkpoint = find_trainer_checkpoint(checkpoint) if self._save_checkpoints else None
         self._trainer, self._is_finished = trainer, False
         # The other callbacks decide first whether a step is the last one.
         if self in trainer.callback_handler.callbacks:
@@ -241,7 +245,7 @@ class ShardfoldCallback(TrainerCallback):
             self._weight or self._step_count * trainer.get_total_train_batch_size(trainer.args),
             # With FP16, a step can overflow and be skipped.
             metrics={"loss": loss} if math.isfinite(loss) else None,
-            save_checkpoint=self._save_checkpoint,
+            save_checkpoint=self._save_checkpoint if self._save_checkpoints else None,
         )
         self._report(f"submitting {self._step_count} steps with the loss {loss:.4f}, and waiting for a round")
 

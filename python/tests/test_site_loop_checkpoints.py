@@ -10,8 +10,13 @@ import pytest
 from support import SUM_OF_DELTAS, TIMEOUT_SECONDS
 
 import shardfold
+from shardfold import _native
+from shardfold._site_loop.buffers import BufferPool
 from shardfold._site_loop.checkpoints import Checkpoints
+from shardfold._site_loop.feedback import iterate_overlap_jobs
+from shardfold._site_loop.passes import Job
 from shardfold._site_loop.zero import split_range
+from shardfold._tensors import build_view
 
 pytestmark = pytest.mark.timeout(TIMEOUT_SECONDS)
 
@@ -150,3 +155,20 @@ def test_parts_of_a_range_cover_it_in_order(shape):
             assert (list(region.shape), part.shard_offsets) == (part.sizes, [len(covered)])
             covered += np.ravel(region).tolist()
         assert covered == list(range(start, end))
+
+
+def test_residual_is_resharded_from_and_to_flat_shards():
+    def allocate_shard(start, end):
+        spec = {"name": "w", "dtype": "F32", "shape": [end - start], "is_averaged": True}
+        return BufferPool().allocate_buffers([spec], {"w": list(split_range([3, 4, 5], start, end))})
+
+    def copy_values(source, target):
+        _native.run_pass([Job([target], [source], "F32")], False)
+
+    values, result, target = np.arange(60, dtype=np.float32), np.zeros(45, np.float32), allocate_shard(7, 52)
+    for start, end in [(0, 23), (23, 46), (46, 60)]:
+        source = allocate_shard(start, end)
+        copy_values(build_view("w", values[start:end]), source["w"])
+        _native.run_pass(list(iterate_overlap_jobs(source, target)), False)
+    copy_values(target["w"], build_view("w", result, is_target=True))
+    assert result.tolist() == values[7:52].tolist()

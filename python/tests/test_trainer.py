@@ -24,6 +24,7 @@ from trainer_site import (
     STOP_FILE_NAME,
     ReferenceSite,
     Setup,
+    build_base,
     build_model,
     build_trainer,
     launch_site,
@@ -91,6 +92,7 @@ class Federation:
     def __init__(self, cluster, launcher, setup, directory, **round_options):
         self.operator, self._cluster, self._launcher = cluster.connect_operator(), cluster, launcher
         self.setup, self.directory, self._round_options = setup, directory, round_options
+        build_base(setup, 2).save_pretrained(directory / "base")
         initial = select_shared_tensors(
             build_model(replace(setup, dtype=setup.cluster_dtype or setup.dtype), 0)
         )
@@ -329,10 +331,32 @@ def test_site_ends_at_last_round_also_after_a_restart(create_federation):
     federation.check_final_model(step=2)
 
 
-def test_fsdp1_is_refused_by_name(cluster, launcher, tmp_path):
-    arguments = Setup("fsdp1"), cluster.get_site_profile(1), tmp_path
+def test_site_without_checkpoints_keeps_its_optimizer_through_the_rounds(create_federation):
+    federation, reference = (
+        create_federation(Setup(options={"save_checkpoints": False})),
+        ReferenceSite(Setup()),
+    )
+    federation.start_site()
+    for seed in range(ROUND_COUNT):
+        check_round(federation, reference, seed)
+    federation.check_final_model()
+    assert not list(federation.directory.rglob("checkpoint-*"))
+
+
+def test_restart_with_another_rank_count_reshards_the_optimizer(create_federation):
+    federation, reference = create_federation(Setup()), ReferenceSite(Setup())
+    for seed, rank_count in enumerate([2, 4, 1]):
+        federation.setup = Setup("fsdp2", rank_count, options={"last_round": federation.round + 1})
+        federation.start_site()
+        check_round(federation, reference, seed)
+        federation.check_final_model(step=LOCAL_STEPS * (seed + 1))
+
+
+def test_fsdp1_is_refused_by_name(create_federation, cluster, launcher):
+    directory = create_federation(Setup()).directory
+    arguments = Setup("fsdp1"), cluster.get_site_profile(1), directory
     assert launcher.submit(launch_site, *arguments).result() == 1
-    assert "does not support FSDP1" in (tmp_path / "error").read_text()
+    assert "does not support FSDP1" in (directory / "error").read_text()
 
 
 class StopCallback(transformers.TrainerCallback):
@@ -408,8 +432,8 @@ def test_variant_of_the_lora_recipe_resumes(create_federation, cluster, frozen_p
     ("name", "value"),
     [("load_best_model_at_end", True), ("auto_find_batch_size", True), ("optim", "schedule_free_adamw")],
 )
-def test_unsupported_training_argument_is_refused_by_name(cluster, tmp_path, name, value):
-    trainer = build_trainer(Setup(), tmp_path)
+def test_unsupported_training_argument_is_refused_by_name(create_federation, cluster, name, value):
+    trainer = build_trainer(Setup(), create_federation(Setup()).directory)
     setattr(trainer.args, name, value)
     with pytest.raises(shardfold.InvalidInputError, match=f"does not support {name}={value!r}: "):
         ShardfoldCallback(cluster.get_site_profile(1), local_steps=1).train(trainer)

@@ -45,8 +45,8 @@ class Setup:
     options: dict = field(default_factory=dict)
 
 
-def build_model(setup, seed):
-    """Has a tied embedding, and sizes that no rank count divides. `seed` does not change a frozen base."""
+def build_base(setup, seed):
+    """Has a tied embedding, and odd sizes. `seed` does not change the base of an adapter."""
     torch.manual_seed(0 if setup.has_adapter else seed)
     configuration = transformers.LlamaConfig(
         vocab_size=37,
@@ -58,7 +58,11 @@ def build_model(setup, seed):
         tie_word_embeddings=True,
         attention_dropout=0.2 if setup.is_random else 0.0,
     )
-    model = LlamaForCausalLM(configuration).to(setup.dtype)
+    return LlamaForCausalLM(configuration).to(setup.dtype)
+
+
+def build_model(setup, seed, base=None):
+    model = build_base(setup, seed) if base is None else base
     if not setup.has_adapter:
         return model
     import peft
@@ -190,8 +194,10 @@ def build_trainer(setup, directory):
     }
     arguments = transformers.TrainingArguments(str(directory), **{**defaults, **options, **setup.arguments})
     examples = [{"input_ids": tokens, "labels": tokens} for tokens in build_tokens()]
+    # After the arguments for ZeRO stage 3, this partitions the parameters as it loads them.
+    base = LlamaForCausalLM.from_pretrained(directory / "base")
     return transformers.Trainer(
-        build_model(setup, 2), arguments, train_dataset=examples, eval_dataset=examples[:BATCH_SIZE]
+        build_model(setup, 2, base), arguments, train_dataset=examples, eval_dataset=examples[:BATCH_SIZE]
     )
 
 
