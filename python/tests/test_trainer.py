@@ -384,6 +384,14 @@ def test_stop_by_an_evaluation_submits_the_steps_so_far(create_federation, clust
     assert (trainer.args.output_dir, trainer.args.save_only_model) == (str(federation.directory), True)
 
 
+def test_diverged_training_raises_an_error_and_offers_nothing(create_federation, cluster):
+    federation = create_federation(Setup(arguments={"learning_rate": 1e30}))
+    round, trainer = federation.open_round(), build_trainer(federation.setup, federation.directory)
+    with pytest.raises(shardfold.InvalidValueError):
+        ShardfoldCallback(cluster.connect_site(1), local_steps=4).train(trainer)
+    assert not federation.operator.get_round(round)["offered"]
+
+
 def test_exception_ends_the_threads_and_restores_the_trainer(create_federation, cluster):
     setup = Setup(arguments={"eval_strategy": "steps", "eval_steps": 1})
     federation, threads = create_federation(setup), set(threading.enumerate())
