@@ -29,8 +29,35 @@ The leader now admits 256 sites beyond those that the median owner has connected
 **Wrong guess.** That pings dominate. A fixed range of 240 sites, by a memory limit of 80 MB, saved only about a fifth of the CPU time on a busy machine. The profile is flat: handshakes take about
 a quarter, and the kernel as much.
 
-**Untried.** TLS resumption helps only a process that submits in several rounds. A cache of verified site certificates would save about 2%. Slice proofs encode each digest as 32 integers, which takes 3% of the sites' time
-and needs a new message. Idle connections could be pinged less often, but sites count pings to find an unreachable aggregator.
+## A second pass
+
+Admission bounded the handshakes in progress, but not the open connections. With 32 aggregators, the median site sent its first byte after 7 s and was accepted after 18 of 19, because
+handshakes took the cores from the fold. Each pair exchanged about 45 segments.
+
+The same method, at a later time:
+
+| | Round, s | CPU of aggregators and sites, s | TCP segments, millions | Median acceptance, s |
+|---|---|---|---|---|
+| Before (a7766637) | 19.2 (17.7 to 20.2) | 540 to 617 | 10.2 to 11.9 | 14.2 to 19.0 |
+| The four changes below (f9b0d5e6) | **17.0 (16.1 to 18.8)** | 482 to 547 | 6.1 to 7.0 | 10.3 to 11.7 |
+
+Nothing was resent in either. **The goal of 15 s is still missed.** The cores are 93% busy, so it needs a further 12% less CPU time.
+
+The single changes were compared only with 32 aggregators on a busy machine, one run each, where CPU time varies by a quarter. The segments are the better evidence.
+
+| Change | Evidence |
+|---|---|
+| While most aggregators lack CPU time, only the next 384 unaccepted sites are admitted | 3.1 to 2.5 million segments. A limit of 256 gave 2.3, but does not always hold two checkpoints |
+| Blocks below 16 KiB share a write | 2.5 to 1.8 million segments |
+| A proof's digests are byte strings, not 32 integers each | They took 4.6% of the sites' profile, and 0.7% of the whole one to decode |
+| `bench` polls its sites less often. The earlier fix counted the sites of one process, and so did nothing | 4.9% of the sites' profile. This is no gain of the product |
+
+The limit follows each aggregator's latest report, and ends after 5 s without an admission, so slow sites wait at most that long for it. Its effect on the reference workloads was not measured.
+
+**Rejected.** A cache of verified certificates would save 3 to 4% here, but only because many synthetic sites share a process: a real site meets each aggregator once in a round.
+
+**Untried.** Handshakes are 47% of the sites' time, and TLS resumption helps only a process that submits in several rounds. `malloc` takes about 9%, partly inside the cryptography library.
+Idle connections could be pinged less often, but sites count pings to find an unreachable aggregator.
 
 ## The leader
 
@@ -42,5 +69,39 @@ and needs a new message. Idle connections could be pinged less often, but sites 
 | 10,000 x 64 | 0.09 | 1.1 | 0.58 | 462 |
 | 10,000 x 256 | 0.63 | 1.9 | 0.33 | 435 |
 
-Memory follows the sites' connections, at under 40 kB each. **Not fixed:** an operator's change costs more than in proportion to the aggregators. The probable cause is that each of them reads the whole configuration again, with all sites.
-A review of an outage also searches every report for each missing site. No round with uploads ran at 10,000 x 256: its 5 million sockets do not fit one machine.
+Memory follows the sites' connections, at under 40 kB each.
+
+**An operator's change** cost the sites times the aggregators, because each aggregator read the whole configuration again: 0.7 MB with 10,000 sites.
+
+| Option | Verdict |
+|---|---|
+| Store the sites as a part of their own | Not built. It changes what a restore reads, and `site add` would cost as much as before |
+| Compress it | Not built. The hashes in the sites' invitations do not compress |
+| **A delta from the aggregator's copy, by content-defined chunks** | Chosen. No stored byte changes. The result is checked against the part's CRC, and any failure reads the whole part |
+
+On the idle machine, the leader's CPU time for one `settings set` fell from 320 to 56 ms at 10,000 x 256. That is the mean of 10 changes, less the idle load of 0.24 cores, in one run each.
+
+**A review of an outage** searched every report for each missing site. It now merges the reports' ranges once. With scripted reports and 30% of the sites missing, a review takes 3 ms at 2,500 x 64, 6 to 10 ms at 10,000 x 64,
+and 31 to 38 ms at 10,000 x 256 (busy machine, no LTO, and no figure from before). That is about the size of the reports, each of which lists 128 waits. At ten reviews a second it would fill the leader's lock
+before 1,024 aggregators, so that size needs fewer reviews.
+
+## 10,000 sites
+
+Rounds of 4 MiB with `--memory-limit 128MB`, which bounds the sockets. Single runs on the idle machine.
+
+| Sites x aggregators | Round, s | CPU for each pair, ms | Sent | Leader's CPU, s | Leader's memory, MB |
+|---|---|---|---|---|---|
+| 1,800 x 128, 256 MB, from above | 17 | 2.2 | 1.00 | 9 | 180 to 240 |
+| 10,000 x 128 | 146 | 3.5 | 1.22 | 50 | 604 |
+| 10,000 x 256, 1,024 slices | **Failed** | | | | |
+
+The leader's CPU time follows the sites. The cost of a pair does not stay constant: 99% of the resends were masked lanes, so segments had run ahead of late sites, and there were 27% more connections than pairs.
+The default values of `bench` are noise, which masks most lanes. An earlier run, before the second pass, took 151 s and logged 47 moves of slices, which did not recur.
+
+**Open: 10,000 x 256.** After about a minute, `bench` exited because no coordinator answered as the leader, and aggregators had been marked down 237 times. The machine had 25,000 threads on 32 cores, and the logs were not kept.
+Whether the coordinators were starved or reached a limit of their own is not known. The next step is the same run with the coordinators on cores of their own, and only then separate machines.
+
+## A simulated round that seemed to regress
+
+`plan --sites 128 --update-size 8MB --aggregators 4 --max-ingress 10MB/s --no-compression --uplink 100KB/s` rose from 1.14 to 1.18 times its bound at seed 0 since 0.6.0. That is the seed's noise: over seeds 0 to 39
+the median is 1.19 with 0.6.0 and 1.17 at 7ae2cc3b. In both, nine seeds take 1.45 to 1.93. The one of them that was examined resent 10% over its slow uplinks, and the cause of that is open.

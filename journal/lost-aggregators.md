@@ -70,4 +70,17 @@ The machine had a load average of 55 to 215, so the bytes are the better evidenc
 | Before | 47.8, 45.5, 45.9 | 1.17, 1.15, 1.19 |
 | Copies pass the queue | 40.3, 41.7, 45.2 | 1.06, 1.07, 1.07 |
 
-**Not measured.** An idle machine, and one whose 8 cores are the limit, where 0.6.0 took 108 s instead of 69. A link that is full without `max_ingress` gives copies no priority: their share then depends on TCP.
+Later single runs on an idle machine with 32 EPYC cores, also over loopback and tmpfs. The zone and the leader froze when half of the bytes had arrived.
+
+| Sites x aggregators | The limit | No fault, s | The capacity explains, s | Lost zone, s | Sent for each accepted byte |
+|---|---|---|---|---|---|
+| 1,800 x 9, 72 MB | Each aggregator's one core, 94% busy | 19.7 | 24 | 21.5 | 1.01 |
+| 1,800 x 9, 1.2 MB | Two cores for all nodes and sites | 23.4 | 23.4 | 27.3 | 1.23 |
+| 872 x 128, 16 MiB | `max_ingress` | 31.7 | 39.6 | 47.9 | 1.21 |
+
+All are within 15 s of the capacity. The first beats it: the aggregators used a quarter less CPU time in that round, which was the cluster's second. Why was not examined.
+
+With 30% of the 872 sites frozen at the same moment, the round took 73.5 s and sent 1.52, and no healthy site was dropped. The history of a similar round on a busy machine passes the fault harness's checker:
+964 sites and 30 aggregators, a lost zone, and 289 sites that hung halfway through their uploads.
+
+**Not measured.** A link that is full without `max_ingress` gives copies no priority: their share then depends on TCP.
