@@ -28,6 +28,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [The start and the tail of a period](start-and-tail.md)
 - [Where the optimizer's step runs](server-optimizer.md)
 - [Model changes and frozen tensors](model-changes.md)
+- [Where a model's configuration and tokenizer are stored](model-files.md)
+- [Samples and learning-rate schedules](schedule-options.md)
 
 ## Uploads
 
@@ -41,6 +43,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Stripes and round trips of a distant upload](upload-stripes.md)
 - [Uploads coded against the base round](upload-references.md)
 - [Which codecs](codecs.md)
+- [Compression for ends without spare CPU time](float28.md)
 - [Narrow updates](narrow-updates.md)
 - [Narrow results](narrow-results.md)
 - [The CPU time of narrow rounds](narrow-costs.md)
@@ -88,6 +91,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Settings as one map](settings-map.md)
 - [Operators, CA rotation and the gateway](keys-and-gateway.md)
 - [Roles, read access, cohorts and metrics](access-rules.md)
+- [Site contacts and round measurements across leaders](observations.md)
 - [The playbook](playbook.md)
 - [Processes and addresses of a local cluster](local-cluster.md)
 
@@ -104,6 +108,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Sites with many ranks](ranks.md)
 - [The site loop](site-loop.md)
 - [The site loop's memory](site-memory.md)
+- [The Trainer as a site](trainer.md)
 - [Error feedback](error-feedback.md)
 - [Does an iteration train what the site loop loaded?](trained-copies.md)
 
