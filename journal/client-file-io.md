@@ -80,3 +80,27 @@ buffer and 8% in pinning that buffer's pages. Each figure is a median of three r
 
 On one core the second line goes from 0.94, 0.90, 0.87 to 1.01, 1.15, 1.11 GB/s. A chunk that spans several ranges in the
 output, as with interleaved dtypes, still takes the copy.
+
+## Prefetching a cold file
+
+An upload connection had one read of 128 KiB in flight, and relied on the kernel's readahead, whose default is also 128 KiB. No benchmark had read a file.
+Now the pass before the offer, and an upload after its first cache miss, keep a window ahead of each position with `POSIX_FADV_WILLNEED`.
+
+```sh
+shardfold bench --sites 1 --update-size 4GB --aggregators 4 --site-cores 0-3 --no-compression --directory /dev/shm --update-files /var/tmp
+```
+
+Two runs each, on an idle AMD EPYC virtual machine. Its disk has `read_ahead_kb` of 8,192, so `POSIX_FADV_RANDOM` stood in for a small readahead. That turns it off,
+and **the default of 128 KiB, which lies between the two, was not measured.** The host may have cached the disk.
+
+| Kernel readahead | Prefetch | Round, s | Gbit/s | Site's CPU-seconds in the round | Writing the file and hashing it, s |
+|---|---|---|---|---|---|
+| Off | No | 4.26, 4.08 | 7.7 | 10.4, 9.9 | 11.0, 11.2 |
+| Off | Yes | 2.68, 2.59 | 12.1 | 6.3, 5.7 | 4.1, 4.2 |
+| 8 MiB | No | 2.33, 2.44 | 13.4 | 4.0, 4.2 | 3.1, 3.2 |
+| 8 MiB | Yes | 2.48, 2.37 | 13.2 | 4.7, 4.9 | 4.0, 4.0 |
+
+Where the kernel already reads far ahead, prefetching costs 16% more CPU time and 0.2 s for each GB before the offer. The likely cause is that it fills the cache with
+single pages instead of large folios. It is on anyway, because the loss without it is larger.
+
+**Not tried:** reading ahead into the client's own buffers, which would also serve object stores and allow direct I/O, but takes megabytes for each of up to 1,024 connections.

@@ -79,7 +79,7 @@ impl Client {
     }
 
     /// Opens `update` and matches it to the model. The model's layout is downloaded only if the layout IDs differ.
-    pub(crate) async fn open_update(&self, update: Update) -> Result<Arc<dyn RangeSource>> {
+    pub async fn open_update(&self, update: Update) -> Result<Arc<dyn RangeSource>> {
         self.open_update_of_layout(update, async { Ok(self.get_vector().await?.layout_id) }).await
     }
 

@@ -57,6 +57,10 @@ impl RangeSource for NarrowedSource {
         self.read_rounded_range(offset, buffer, |offset, bytes| self.source.try_read_range(offset, bytes))
     }
 
+    fn prefetch_range(&self, range: std::ops::Range<u64>) {
+        self.source.prefetch_range(range)
+    }
+
     fn compute_fingerprint(&self) -> Option<Digest> {
         let Narrowing { dtype, layout_id, .. } = *self.narrowing;
         Some(Digest::hash_parts(&[&self.source.compute_fingerprint()?.0, &layout_id.0, &[dtype as u8]]))

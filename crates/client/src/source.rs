@@ -1,5 +1,6 @@
 //! Where an update's bytes come from and where a result's bytes go.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -17,6 +18,9 @@ pub trait RangeSource: Send + Sync {
     fn try_read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
         self.read_range(offset, buffer).map(|()| true)
     }
+
+    /// Starts to read `range` from a device into its cache. It may block, and leaves any error to the read.
+    fn prefetch_range(&self, _range: Range<u64>) {}
 
     /// Returns a value that another process gets only for the same bytes, if there is one that needs no reading.
     fn compute_fingerprint(&self) -> Option<Digest> {

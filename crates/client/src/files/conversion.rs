@@ -79,4 +79,10 @@ impl RangeSource for ConvertedTensor {
     fn try_read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
         self.convert_range(offset, buffer, ReadWriteFlags::NOWAIT)
     }
+
+    fn prefetch_range(&self, range: std::ops::Range<u64>) {
+        let locate_byte =
+            |offset: u64| self.offset + offset / self.output_type.get_byte_width() * self.stored_type.get_byte_width();
+        self.storage.prefetch_range(locate_byte(range.start)..locate_byte(range.end));
+    }
 }

@@ -2,20 +2,26 @@
 
 use std::fs::File;
 use std::io::{self, IoSliceMut};
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use rustix::fs::{Advice, fadvise};
 use rustix::io::{Errno, ReadWriteFlags};
 use shardfold_core::digest::Digest;
 use shardfold_core::error::Result;
+use shardfold_core::geometry::get_length;
 use shardfold_core::layout::{Layout, TensorSpec};
 
 use super::build_file_error;
 use super::npz::verify_stored_members;
 use crate::source::{RangeSource, SourceUsage};
+
+/// Linux cuts a longer request down to the device's limits, of which this is the default.
+const PREFETCH_CALL_BYTES: u64 = 128 << 10;
 
 /// A position in one of several files or memory buffers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -154,6 +160,13 @@ impl InputFile {
         Ok(())
     }
 
+    pub fn prefetch_range(&self, range: Range<u64>) {
+        for offset in range.clone().step_by(PREFETCH_CALL_BYTES as usize) {
+            let length = NonZeroU64::new(PREFETCH_CALL_BYTES.min(range.end - offset));
+            let _ = fadvise(&self.file, offset, length, Advice::WillNeed);
+        }
+    }
+
     /// Returns `false` if `flags` has `NOWAIT` and the bytes are not all in the page cache.
     pub fn read_vectors(
         &self,
@@ -189,6 +202,13 @@ pub(super) enum Storage {
 }
 
 impl Storage {
+    pub fn prefetch_range(&self, range: Range<u64>) {
+        match self {
+            Self::File(file) => file.prefetch_range(range),
+            Self::Memory(source) => source.prefetch_range(range),
+        }
+    }
+
     pub fn read_vectors(&self, offset: u64, vectors: &mut [IoSliceMut<'_>], flags: ReadWriteFlags) -> Result<bool> {
         match self {
             Self::File(file) => file.read_vectors(offset, vectors, flags),
@@ -234,6 +254,13 @@ impl RangeSource for ExtentSource {
 
     fn try_read_range(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
         self.read_with_flags(offset, buffer, ReadWriteFlags::NOWAIT)
+    }
+
+    fn prefetch_range(&self, range: Range<u64>) {
+        for (location, lengths) in self.extents.build_runs(range.start, get_length(&range), Some) {
+            let end = location.offset + lengths.iter().sum::<usize>() as u64;
+            self.storages[location.storage_index].prefetch_range(location.offset..end);
+        }
     }
 
     fn compute_fingerprint(&self) -> Option<Digest> {

@@ -71,6 +71,10 @@ impl RangeSource for PartSource {
         self.file.read_vectors(self.offset + offset, &mut [IoSliceMut::new(buffer)], ReadWriteFlags::NOWAIT)
     }
 
+    fn prefetch_range(&self, range: std::ops::Range<u64>) {
+        self.file.prefetch_range(self.offset + range.start..self.offset + range.end);
+    }
+
     fn compute_fingerprint(&self) -> Option<Digest> {
         Some(Digest::hash_parts(&[&self.file.encode_status()?, &self.offset.to_le_bytes()]))
     }

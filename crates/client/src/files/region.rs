@@ -141,6 +141,14 @@ impl RangeSource for PartitionedTensor<dyn RangeSource> {
         self.gather_range(offset, buffer, |part, offset, bytes| part.try_read_range(offset, bytes))
     }
 
+    fn prefetch_range(&self, range: Range<u64>) {
+        for (region, part) in &self.0 {
+            if let Some((part_range, _)) = region.intersect_range(range.start, get_length(&range)) {
+                part.prefetch_range(part_range);
+            }
+        }
+    }
+
     fn compute_fingerprint(&self) -> Option<Digest> {
         let mut hasher = blake3::Hasher::new();
         for (region, part) in &self.0 {

@@ -11,6 +11,7 @@ mod encoder;
 mod metadata;
 mod nh;
 mod payload;
+mod prefetch;
 mod prepare;
 mod publish;
 mod session;

@@ -302,8 +302,11 @@ impl<'a> PayloadSender<'a> {
     /// Each block must pass `check_block` before it is sent.
     async fn read_blocks(&mut self, slice: SliceIndex, blocks: Range<u32>) -> ConnectionResult<BlockBuffer<'a>> {
         let (session, _wait) = (self.session, self.session.begin_local_wait());
-        let mut buffer = BlockBuffer::allocate_range(&session.update.source, self.get_input_range(slice, blocks));
-        if !buffer.source.try_read_range(buffer.offset, &mut buffer.bytes).map_err(Disconnect::Fatal)? {
+        let range = self.get_input_range(slice, blocks);
+        let mut buffer = BlockBuffer::allocate_range(&session.update.source, range.clone());
+        let is_cached = buffer.source.try_read_range(buffer.offset, &mut buffer.bytes).map_err(Disconnect::Fatal)?;
+        session.prefetcher.record_read(buffer.source, &session.update.geometry, slice, range, is_cached);
+        if !is_cached {
             let reading = session.blocking_reads.read_range(buffer.source.clone(), buffer.offset, buffer.bytes);
             buffer.bytes = reading.await.map_err(Disconnect::Fatal)?;
         }

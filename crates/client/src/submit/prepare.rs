@@ -16,6 +16,7 @@ use shardfold_core::update_kind::UpdateDtype;
 use super::base_comparison::BaseComparison;
 use super::block_tags::{BlockTags, TagKey, TagSecret};
 use super::digest_cache::DigestCache;
+use super::prefetch::{MAX_WINDOW_BYTES, PrefetchWindow};
 use crate::block_buffer::BlockBuffer;
 use crate::client::Client;
 use crate::narrowed_source::apply_narrowing;
@@ -24,7 +25,7 @@ use crate::parallel::{map_parallel, run_blocking};
 use crate::progress::{Phase, Progress};
 use crate::source::RangeSource;
 
-/// One thread reads about this many consecutive bytes at a time, so that the kernel's readahead applies.
+/// One thread reads about this many consecutive bytes at a time, so that it can prefetch them.
 const BATCH_BYTES: usize = 32 << 20;
 /// A smaller update is read again in a few seconds, even from a slow disk.
 const MIN_CACHED_UPDATE_BYTES: u64 = 1 << 30;
@@ -200,9 +201,14 @@ pub(crate) async fn scan_update(
     let results = map_parallel(batches, move |(slice, blocks), _| {
         let (mut digests, mut statistics) = (Vec::with_capacity(blocks.len()), PartialStatistics::default());
         let mut tags = Vec::with_capacity(blocks.len());
+        let (mut window, end) =
+            (PrefetchWindow::default(), geometry.get_input_range(geometry.get_block_lanes(*slice, blocks.end - 1)).end);
         for block in blocks.clone() {
             let lanes = geometry.get_block_lanes(*slice, block);
             let range = geometry.get_input_range(lanes.clone());
+            if let Some(ahead) = window.advance_window(range.clone(), MAX_WINDOW_BYTES, end) {
+                source.prefetch_range(ahead);
+            }
             let mut buffer = BlockBuffer::read_range(&source, range.clone())?;
             let input = buffer.round_block(range);
             match validate_update(&geometry, lanes.clone(), input.values, weight) {

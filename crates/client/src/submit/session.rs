@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::blocking_reads::BlockingReads;
 use super::connection::{Liveness, serve_target};
+use super::prefetch::UploadPrefetcher;
 use super::prepare::{PreparedUpdate, count_update_bytes};
 use super::{Receipt, SubmitOptions, Until};
 use crate::client::{Client, expect_response};
@@ -51,6 +52,7 @@ pub(super) struct Session {
     /// The first block that was read with other bytes than the offered ones.
     pub changed_range: OnceLock<Range<u64>>,
     pub blocking_reads: BlockingReads,
+    pub prefetcher: UploadPrefetcher,
     /// The leader's last view, with the targets of all ranks.
     last_view: Mutex<Option<SiteView>>,
     bytes_sent: AtomicU64,
@@ -93,6 +95,7 @@ pub(super) async fn run_session(
         target_count: AtomicUsize::new(0),
         changed_range: OnceLock::new(),
         blocking_reads: BlockingReads::default(),
+        prefetcher: UploadPrefetcher::default(),
         last_view: Mutex::default(),
         bytes_sent: AtomicU64::new(0),
         hashing_time,
