@@ -38,7 +38,7 @@ def test_one_client_follows_a_new_layout_with_frozen_tensors_and_checks_its_rece
         (views.SignedReceipt, receipt),
         (views.Inclusion, receipt["statement"]),
     ):
-        assert view.__annotations__.keys() == value.keys()
+        assert view.__required_keys__ == value.keys()
     assert client.verify_receipt(receipt, trained) == receipt["statement"]
     with pytest.raises(shardfold.ShardfoldError, match="is not the one"):
         client.verify_receipt(receipt, new)
