@@ -18,7 +18,7 @@ PRODUCTION_RATE = (
     "--uplink-spread 4 --dropout-fraction 0.01 --restart-fraction 0.04 --stall-time 3s "
     "--ready-spread 12s --site-timeout 6s --aggregator-cores 0-7"
 )
-CACHES = "--caches 3 --cache-cores 8-11 --site-cores 12-31"
+CACHES = "--caches 3 --cache-cores 8-31 --site-cores 8-31"
 PRODUCTION_UPDATE_BYTES = 1875e6
 # Each row's cores and options of `bench`.
 ROWS = {

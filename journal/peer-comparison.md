@@ -19,3 +19,30 @@ The target needs 15% less. gloo neither hashes nor encrypts, and without those t
   that changed between them could be committed under the digest of other bytes.
 - **Dropping either hash** would nearly reach the target. The first identifies an update in receipts and in repeated submits
   ([wire-and-digests.md](wire-and-digests.md)), and the second verifies a download. On a site's own machine, both run on all of its cores.
+
+## Again for 0.7.0
+
+On 14 cores of an idle AMD EPYC with AVX2, four rounds of one run each, after a first that grows the heaps:
+
+| Four servers | Round, s | Servers' CPU-seconds |
+|---|---|---|
+| shardfold | 1.17, 1.12, 1.19, 1.15 | 4.3 to 4.6 |
+| gloo | 0.81, 0.84, 0.79, 0.78 | 3.4 to 3.8 |
+
+That is 0.69 of gloo's throughput, as at 0.2.0, and **the target of 1.0 is missed.** The servers explain under 1 of the 5 core-seconds between the two, so the rest is at the sites.
+BLAKE3 alone should take about 2.9 of them at this processor's 3 GB/s. No new profile of a release build was taken.
+
+Two costs had been added since, and are removed. Neither was timed by itself here. Block tags by GMAC would take 2.4 core-seconds at 0.28 for each GB and pass, and now [use NH](upload-hashing.md).
+And `fetch_into` saves what it overwrites, which no other system does, so the driver passes `restore_on_error=False`.
+
+The comparison with gloo alone needs only two of the environments that `bench/run` installs:
+
+```sh
+python3 -m venv target/bench/gloo && target/bench/gloo/bin/pip install torch==2.16.0 numpy psutil
+python3 -m venv target/bench/shardfold && target/bench/shardfold/bin/pip install '.[numpy]'
+target/bench/gloo/bin/python -m bench.compare --suites peers --peers shardfold gloo
+```
+
+The table's runs called that suite's `measure_peer` directly, for four servers only.
+
+**Untried:** the compression governor sees only its own process's threads, so sites that share saturated cores with other processes still compress, because loopback then looks slow.

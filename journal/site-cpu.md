@@ -90,3 +90,36 @@ Timers, soft interrupts and wake-ups take 17% of the sites' time, against 11%. R
 | An HTTP read buffer of 128 KiB, for downloads | No gain |
 
 **Open:** at 517b28c, 150 x 700 MB on 4 cores takes 39.6, 37.4 and 36.8 s, and 0.1.0 takes 31.3, 29.5 and 30.1. The aggregators take 0.74 against 0.57 CPU-seconds per GB.
+
+## Why caches did not shorten the period
+
+Single runs of `bench --workload production-rate --update-size 192MB --seed 9127 --timeline 10s`, one after another on an idle AMD EPYC of 32 cores.
+Repeated runs of one build differ by up to 2%, and the first ran under a profiler, so only the last row's gain is likely to be real.
+
+| Downloads | Period, s | Aggregators' CPU, s | Sites' CPU, s | Ingress from 10 to 20 s; from 20 to 30 s, GB/s | Last download ends, s |
+|---|---|---|---|---|---|
+| Direct | 98.5 | 588 | 1,300 | 1.5; 4.5 | 50 |
+| `--caches 3 --cache-cores 8-11 --site-cores 12-31`, admitted at 1 GB/s for each thread | 95.9 | 506 | 1,173 | 1.5; 4.3 | 42 |
+| `--caches 3 --cache-cores 8-31`, admitted at 330 MB/s | 92.9 | 512 | 1,226 | 3.5; 5.4 | 54 |
+
+- **The cause was in the benchmark.** Downloads from caches kept 19.4 to 19.7 of the sites' 20 cores busy for 30 s. Hashing and uploads of the first sites waited behind them, while the aggregators
+  used 0.2 and then 2.0 of 8 cores. Four more cores were reserved for nginx. The last row changes both, which were not timed singly. Real sites share no cores.
+- **Caches cannot gain much here.** The fold starts with the first sites' offers and overlaps the other downloads, and the ingress is then full either way. Caches save the aggregators 13% of
+  their CPU time, and the egress. They shorten a period by more only where the egress is slower than the ingress, or sites are far away.
+
+## The sites' share of a period
+
+CPU-seconds of the sites in `production-rate --update-size 192MB --seed 9127` on that kind of machine, from single runs and their profiles. Aggregators changed between the columns too.
+
+| | Before | After | Change |
+|---|---|---|---|
+| Float32, all | 1,400 | 1,300 | [NH before GMAC](upload-hashing.md#the-site-checks-what-it-sends) |
+| MXFP8 with BF16 results, all | 1,252 | 817 | Those below |
+| Block tags | 185 | 9 | NH, over [the narrow bytes](narrow-costs.md#sites-hash-the-stored-form) |
+| BLAKE3, with the downloads' | 207 | 88 | The narrow bytes |
+| Rounding and encoding | 125 | 94 | One kernel, although the pass before the offer and masked resends now encode too |
+| Masked lanes | 50 | 21 | Copied from the narrow block |
+| Kernel; generator; copies; AES-GCM | 210; 73; 58; 51 | 213; 62; 52; 50 | |
+
+**Untried:** downloads are unchanged. A connection reads into 132 KiB of its own, and waits for the rate limit between that read and the decryption, so the bytes may leave the cache.
+On processors that use *ring*, each record is also copied once, because it works only in place.

@@ -19,7 +19,7 @@ With windows, 64 updates of 2 GB were generated, validated and checksummed in 0.
 cores, against 14.3 s for the round ([baseline.md](baseline.md)). The table has 65,536 float32 offsets, so two given windows
 are equal with that reciprocal probability, and a misdirected block of several windows practically never is.
 
-The price is that sites read from cache. `bench` therefore says nothing about reading real files, which needs its own timing.
+The price is that sites read from cache. Reading real files needs `--update-files`, which [client-file-io.md](client-file-io.md#prefetching-a-cold-file) uses.
 
 ## Other choices
 

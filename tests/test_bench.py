@@ -245,6 +245,19 @@ def test_periods_code_both_directions_against_kept_results(tmp_path):
         assert report[f"{direction}_wire_bytes"] < 0.82 * report[f"{direction}_bytes"]
 
 
+@pytest.mark.parametrize("update_dtype", ["f32", "mxfp8"])
+def test_sites_read_their_updates_from_cold_files(tmp_path, update_dtype):
+    options = {"sites": 3, "update_size": "40MB", "restart_fraction": 0.34, "stall_time": "100ms"}
+    report = run_bench(tmp_path, update_files=tmp_path, update_dtype=update_dtype, **options).expect_success()
+    assert (report["verified"], report["accepted_count"]) == (True, 3)
+
+
+def test_missing_directory_for_update_files_is_named(tmp_path):
+    result = run_bench(tmp_path, sites=2, update_size="1MB", update_files=tmp_path / "missing")
+    assert result.last_line["error"] == "invalid_file"
+    assert "--update-files" in result.last_line["message"]
+
+
 @pytest.mark.skipif(shutil.which("nginx") is None, reason="needs nginx on PATH")
 def test_caches_serve_the_downloads(tmp_path):
     report = run_bench(

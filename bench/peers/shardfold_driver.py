@@ -41,7 +41,8 @@ def run_site(site_index: int) -> None:
         client = client or shardfold.Client(f"{CLUSTER_DIRECTORY}/sites/{site_index}.toml")
         participant.wait_for_start()
         client.submit(update, round_number, weight=WEIGHTS[site_index])
-        client.fetch_into(mean, round_number)
+        # No other system saves what it overwrites.
+        client.fetch_into(mean, round_number, restore_on_error=False)
         participant.finish_round(site_index, lambda index: mean[str(index)])
     signal.pause()
 

@@ -72,6 +72,9 @@ pub struct RoundArguments {
     /// In a period, checksum the updates beforehand. This leaves out a real cost, where the sites' cores are too few
     #[arg(long, requires = "training_time")]
     pub untimed_checksum: bool,
+    /// Write each site's update to a file in this directory, and read it with a cold page cache
+    #[arg(long = "update-files", value_name = "DIR")]
+    pub update_directory: Option<PathBuf>,
     /// Transfer without compression
     #[arg(long = "no-compression")]
     pub is_uncompressed: bool,

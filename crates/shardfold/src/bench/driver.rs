@@ -136,6 +136,7 @@ impl<'a> Driver<'a> {
             is_uncompressed,
             update_dtype: self.arguments.workload.update_dtype,
             result_dtype: self.arguments.workload.result_dtype,
+            update_directory: self.arguments.rounds.update_directory.clone(),
             has_caches: self.arguments.local.cache_count > 0,
             kept_result_bytes: keeps_results.then_some(self.result_bytes),
         };

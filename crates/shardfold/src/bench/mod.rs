@@ -17,6 +17,7 @@ mod site;
 mod site_runtimes;
 pub(crate) mod synthetic;
 mod timeline;
+mod update_file;
 mod usage;
 mod worker;
 pub(crate) mod workload;

@@ -19,16 +19,16 @@ use tokio::time::Instant;
 
 use super::kept_result::KeptResult;
 use super::site_runtimes::count_site_threads;
-use super::synthetic::SyntheticSource;
+use super::update_file::UpdateFile;
 use super::worker::Preparation;
 
 /// The sites of a process take turns, so that those which start first also offer first.
 static CHECKSUM_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(count_site_threads() + 1));
 
-/// More wire bytes per second than one thread decrypts, decodes and verifies.
-const DOWNLOAD_RATE_PER_THREAD: u32 = 1_000_000_000;
-/// One permit for each byte per second of the downloads from caches, which serve all readers at once. Downloads beyond
-/// the process's CPU capacity would all end late and together, whereas real sites have cores of their own.
+/// The wire bytes per second that leave a thread time to hash and upload for its other sites.
+const DOWNLOAD_RATE_PER_THREAD: u32 = 330_000_000;
+/// One permit for each byte per second of the downloads from caches, which serve all readers at once. Downloads that
+/// saturate the process would delay the first offers, whereas real sites have cores of their own. See journal/site-cpu.md.
 static DOWNLOAD_RATE_PERMITS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(count_site_threads() * DOWNLOAD_RATE_PER_THREAD as usize));
 
@@ -110,6 +110,7 @@ pub struct SyntheticSite {
     has_caches: bool,
     pub references: Option<References>,
     source: Arc<FaultySource>,
+    file: Option<UpdateFile>,
     update: OnceCell<PreparedUpdate>,
     /// The counters before and after a restart.
     progress: [Progress; 2],
@@ -119,7 +120,7 @@ pub struct SyntheticSite {
 
 /// Injects a site's fault where the client reads the update: an error ends the submit, and a wait hangs its thread.
 struct FaultySource {
-    source: SyntheticSource,
+    source: Arc<dyn RangeSource>,
     progress: Progress,
     fault: Mutex<Option<SiteFault>>,
     round_end: OnceLock<()>,
@@ -141,7 +142,11 @@ impl RangeSource for FaultySource {
             }
             Some(SiteFault::Absent) | None => {}
         }
-        self.read_range(offset, buffer).map(|()| true)
+        self.source.try_read_range(offset, buffer)
+    }
+
+    fn prefetch_range(&self, range: std::ops::Range<u64>) {
+        self.source.prefetch_range(range)
     }
 }
 
@@ -158,7 +163,8 @@ impl SyntheticSite {
         plan: SitePlan,
         profile: Profile,
         client: Client,
-        source: SyntheticSource,
+        source: Arc<dyn RangeSource>,
+        file: Option<UpdateFile>,
         preparation: &Preparation,
         references: Option<References>,
     ) -> Self {
@@ -176,6 +182,7 @@ impl SyntheticSite {
             has_caches,
             references,
             source,
+            file,
             update: OnceCell::new(),
             progress,
             download_progress: Progress::default(),
@@ -208,7 +215,11 @@ impl SyntheticSite {
     pub async fn prepare_update(&self) -> Result<&PreparedUpdate> {
         let prepare_update = async || {
             let _permit = CHECKSUM_PERMITS.acquire().await;
-            self.client.prepare_update(Update::Source(self.source.clone()), self.plan.weight, self.update_dtype).await
+            let evict_pages = || self.file.iter().try_for_each(UpdateFile::evict_pages);
+            evict_pages()?;
+            let update = Update::Source(self.source.clone());
+            let prepared = self.client.prepare_update(update, self.plan.weight, self.update_dtype).await?;
+            evict_pages().map(|()| prepared)
         };
         self.update.get_or_try_init(prepare_update).await
     }

@@ -29,6 +29,7 @@ use super::network::Link;
 use super::site::{Period, References, SiteResult, SyntheticSite, Traffic};
 use super::site_runtimes::{run_site_task, start_runtimes};
 use super::synthetic::UpdateGenerator;
+use super::update_file::UpdateFile;
 use crate::output::{CommandResult, print_json};
 
 /// The resolution of `UploadResult::last_byte_at`, for each `SITES_PER_POLL_INTERVAL`. A poll reads the counters of all sites.
@@ -79,6 +80,8 @@ pub struct Preparation {
     pub update_dtype: UpdateDtype,
     pub result_dtype: ResultDtype,
     pub has_caches: bool,
+    /// Where the updates are files, if they are.
+    pub update_directory: Option<PathBuf>,
     /// The size of the result, if the sites keep it as a reference.
     pub kept_result_bytes: Option<u64>,
 }
@@ -167,12 +170,18 @@ async fn prepare_sites(
             let client = previous.map_or_else(|| Client::new(&profile), |site| Ok(site.client.clone()))?;
             let generator = UpdateGenerator::new(&client.get_vector().await?.segments, preparation.distribution);
             let source = generator.build_source(preparation.data_seed, plan.site);
+            let (file, source) = match &preparation.update_directory {
+                Some(directory) => UpdateFile::create_file(&client, directory, source)
+                    .await
+                    .map(|(file, source)| (Some(file), source))?,
+                None => (None, Arc::new(source) as _),
+            };
             let previous = match last_references {
                 Some(references) => Update::Source(references.base),
                 None => generator.round_lanes(preparation.result_dtype).build_update(preparation.data_seed, MODEL_SITE),
             };
             let references = base.map(|base| References { previous, base });
-            let site = SyntheticSite::new(plan, profile, client, source, &preparation, references);
+            let site = SyntheticSite::new(plan, profile, client, source, file, &preparation, references);
             if !preparation.is_checksum_timed {
                 site.prepare_update().await?;
             }
