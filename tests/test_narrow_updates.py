@@ -186,6 +186,25 @@ def test_wire_bytes_fall_with_or_without_compression(tmp_path, dtype, is_uncompr
     assert not is_uncompressed or fraction > WIRE_FRACTIONS[dtype] - 0.005
 
 
+@pytest.mark.parametrize("dtype", NARROW_DTYPES)
+def test_spool_holds_narrow_blocks_and_replaces_resends(tmp_path, dtype):
+    options = {
+        "sites": 32,
+        "update_size": "8000004B",
+        "update_dtype": dtype,
+        "spool_policy": "all",
+        "dropout_fraction": 1 / 32,
+        "dropout_at": 0.9,
+        "site_timeout": "3s",
+    }
+    report = run_bench(tmp_path, **options).expect_success()
+    assert report["verified"] and report["accepted_count"] == 31
+    # Without the spool, the other sites would send nine tenths again.
+    assert report["sent_bytes_per_accepted_byte"] < 1.5
+    # Float32 inputs would exceed 1 by themselves. The sums and each small block's padding take up to 0.45.
+    assert WIRE_FRACTIONS[dtype] < report["written_bytes_per_accepted_byte"] < WIRE_FRACTIONS[dtype] + 0.55
+
+
 def test_schedule_narrows_and_a_revoked_site_learns_its_outcome(cluster, workload):
     narrow_workload(workload, "mxfp4")
     options = {"every": "1h", "updates": "deltas", "update_dtype": "mxfp4", "pass_size": 1}

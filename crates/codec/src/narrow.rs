@@ -89,6 +89,11 @@ impl UpdateDtype {
         }
     }
 
+    /// Returns the size of whole groups in this dtype, over their size in float32.
+    pub fn get_encoded_fraction(self) -> f64 {
+        self.count_encoded_bytes(GROUP_BYTES) as f64 / GROUP_BYTES as f64
+    }
+
     /// Rounds the float32 values in `bytes`, whose first starts a group. Rounding them again changes nothing.
     pub fn round_values(self, bytes: &mut [u8]) {
         match self {

@@ -1,5 +1,6 @@
 //! Executes the fold engine's actions. Disk operations take a random time, finish in any order and can fail.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
@@ -67,7 +68,12 @@ impl Simulation {
             let engine = RoundFold::new(geometry, assignment.shape.clone(), limits, sealed, carryover, now);
             Fold { engine, connections: BTreeMap::new(), outputs: HashMap::new(), log_files: BTreeMap::new() }
         });
-        fold.engine.handle_assignment(assignment);
+        let mut assignment = Cow::Borrowed(assignment);
+        if let Some(workload) = self.workload.as_ref().filter(|workload| !workload.update_dtype.is_f32()) {
+            let members = assignment.to_mut().changed_members.iter_mut();
+            members.for_each(|(_, member)| member.offer.update_dtype = workload.update_dtype);
+        }
+        fold.engine.handle_assignment(&assignment);
         fold.engine.handle_disk_space(self.config.disk_bytes);
     }
 
@@ -79,6 +85,11 @@ impl Simulation {
             Some(Distribution::Deltas) => 0.8,
             Some(Distribution::Noise | Distribution::WideNoise) | None => 1.0,
         }
+    }
+
+    /// Returns the same for a spooled input. It applies to the disk's time, and not to its space.
+    fn get_input_scale(&self) -> f64 {
+        self.workload.as_ref().map_or(1.0, |workload| workload.update_dtype.get_encoded_fraction())
     }
 
     /// An unsealed sum has its whole file allocated.
@@ -184,7 +195,7 @@ impl Simulation {
             Action::WriteLog { address, buffers, has_summaries, reservation } => {
                 let file = fold.log_files.entry(address.file).or_default().clone();
                 let byte_count: usize = buffers.iter().map(|(_, buffer)| buffer.get_bytes().len()).sum();
-                let scale = if has_summaries { self.get_summary_scale() } else { 1.0 };
+                let scale = if has_summaries { self.get_summary_scale() } else { self.get_input_scale() };
                 self.schedule_write(index, (byte_count as f64 * scale).round() as usize, move |simulation| {
                     let is_written = !simulation.draw_fault(simulation.config.disk_error_probability);
                     for (offset, buffer) in buffers.into_iter().filter(|_| is_written) {
@@ -220,7 +231,11 @@ impl Simulation {
         for source in job.iterate_sources() {
             let Source::Stored(location, length) = source else { continue };
             self.statistics.spool_read_count += u64::from(!is_rebase && matches!(location, Location::Log(_)));
-            let scale = if is_rebase && matches!(location, Location::Log(_)) { self.get_summary_scale() } else { 1.0 };
+            let scale = match location {
+                Location::Log(_) if is_rebase => self.get_summary_scale(),
+                Location::Log(_) => self.get_input_scale(),
+                Location::Upstream(_) => 1.0,
+            };
             lengths.push((*length as f64 * scale).round() as usize);
             if let Some(buffer) = self.draw_read_result(index, self.find_stored_bytes(index, location, *length)) {
                 *source = Source::Loaded(buffer);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardfold_core::geometry::Geometry;
 use shardfold_core::ids::{RoundId, SiteId};
+use shardfold_core::update_kind::UpdateDtype;
 
 use crate::Simulation;
 use crate::config::get_site_id;
@@ -67,6 +68,8 @@ pub(crate) struct Workload {
     /// By site index. A fault is removed when it occurs.
     pub plans: Vec<SitePlan>,
     pub distribution: Distribution,
+    /// Only the folds see it. The sites send raw blocks, because a simulated one has too few lanes to be narrowed.
+    pub update_dtype: UpdateDtype,
     /// The real bytes for which one simulated byte stands on links and disks.
     pub byte_scale: u64,
     /// A real update's size over a simulated one's.

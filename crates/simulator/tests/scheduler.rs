@@ -8,6 +8,7 @@ use shardfold_core::geometry::VectorSpec;
 use shardfold_core::ids::SiteId;
 use shardfold_core::layout::{LaneType, Segment};
 use shardfold_core::settings::SpoolPolicy;
+use shardfold_core::update_kind::UpdateDtype;
 use shardfold_simulator::predict::{Costs, Hardware, Prediction, Scenario, predict_round};
 use shardfold_simulator::values::Distribution;
 use shardfold_simulator::workload::{NodeFault, SiteFault, SitePlan};
@@ -68,6 +69,7 @@ fn build_scenario(spool_policy: SpoolPolicy, disk_rate: u64, change: fn(usize, &
         sites: (0..256).map(build_site).collect(),
         seed: 0,
         distribution: Distribution::Weights,
+        update_dtype: UpdateDtype::F32,
         node_faults: Vec::new(),
         site_timeout: Duration::from_secs(3),
         cutoff_margin: Duration::from_secs(35),
@@ -286,4 +288,24 @@ fn keep_summaries_in_the_space_that_later_checkpoints_have_reserved() {
     let prediction = predict_round(&scenario);
     let ratio = prediction.round_seconds.expect("the round commits") / (INGRESS_SECONDS * 1782.0 / 256.0);
     assert!(ratio < 1.45 && prediction.sent_bytes_per_accepted_byte < 1.3, "ratio={ratio} {prediction:?}");
+}
+
+/// The links' rates are in float32 bytes in both rounds, and the disk limits the one with short segments.
+#[test]
+fn write_fewer_summaries_in_a_large_narrow_round() {
+    let mut scenario = build_scenario(SpoolPolicy::None, 1_500_000, |_, _| {});
+    let build_site = |index: usize| {
+        let fault = (index % 100 == 50).then(|| build_dropout(0.01 + 0.2 * scatter_index(index / 100)));
+        SitePlan { uplink: Some(400_000), fault, ..build_plan(index) }
+    };
+    scenario.sites = (0..1024).map(build_site).collect();
+    (scenario.distribution, scenario.vector.segments[0].lane_count) = (Distribution::Deltas, UPDATE_BYTES / 16);
+    (scenario.hardware.limits.memory_block_count, scenario.hardware.limits.upload_connection_limit) = (2048, 2000);
+    scenario.hardware.disk_bytes = 200 * UPDATE_BYTES / 16;
+
+    let [wide, narrow] = [UpdateDtype::F32, UpdateDtype::Mxfp8]
+        .map(|update_dtype| predict_round(&Scenario { update_dtype, ..scenario.clone() }));
+    let [wide_seconds, narrow_seconds] = [&wide, &narrow].map(|round| round.round_seconds.expect("the round commits"));
+    let written_ratio = narrow.written_bytes_per_accepted_byte / wide.written_bytes_per_accepted_byte;
+    assert!(narrow_seconds < 0.8 * wide_seconds && written_ratio < 0.7, "{wide:?} {narrow:?}");
 }

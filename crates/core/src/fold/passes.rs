@@ -5,14 +5,19 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use super::Limits;
-use crate::chain::{Group, Member, Members, Offer, Pass, RoundShape, build_chain};
+use crate::chain::{Group, MAX_GROUP_SIZE, Member, Members, Offer, Pass, RoundShape, build_chain};
 use crate::ids::SiteId;
 use crate::protocol::assignment::RoundAssignment;
 use crate::statistics::Statistic;
 use crate::sum_name::SumName;
+use crate::update_kind::UpdateDtype;
 
 /// About this many sites form a segment. A dropout makes the others resend, and a summary takes 1.25 inputs' space.
 pub(super) const SEGMENT_SITE_COUNT: usize = 16;
+/// A round has at least this many longer segments, because the earliest ones mask most of their lanes.
+const MIN_LONG_SEGMENT_COUNT: usize = 16;
+/// The memory holds at least this many rows of a longer segment.
+const MIN_LONG_ROW_COUNT: usize = 32;
 
 /// A site whose norm and largest magnitude are within this many medians counts with its own weight.
 const TYPICAL_STATISTIC_RATIO: f64 = 2.0;
@@ -30,7 +35,7 @@ pub(super) struct SegmentId {
     serial: u64,
 }
 
-/// Consecutive sites of one group, whose blocks are added or summarized together.
+/// Consecutive sites of one pass, whose blocks are added or summarized together.
 #[derive(Clone, Debug)]
 pub(super) struct Segment {
     pub id: SegmentId,
@@ -48,7 +53,7 @@ pub(super) struct Segment {
     pub preceding_weight: u64,
     /// The same once the earlier sites that can still offer have done so, with the mean weight.
     pub expected_weight: u64,
-    /// No other site of its group can offer.
+    /// No other site of its groups can offer.
     pub is_decided: bool,
 }
 
@@ -77,6 +82,10 @@ pub(super) struct Chain {
     /// The largest site counts in this round so far.
     pub max_pass_size: usize,
     pub max_segment_size: usize,
+    /// How many sites' unrounded shares fit in the disk space.
+    pub disk_share_count: u64,
+    /// It is chosen at the first offer, which shows the round's `UpdateDtype`.
+    target_segment_size: Option<usize>,
     group_indexes: HashMap<SumName, u32>,
     /// While there are suspects: the names and segments of the chain that contains them.
     suspended_names: HashSet<SumName>,
@@ -85,7 +94,25 @@ pub(super) struct Chain {
     is_merged: bool,
 }
 
+/// A summary takes the same disk and CPU time for any `update_dtype`, whereas resends shrink with it. A segment of narrow updates
+/// therefore has more sites, unless the disk could spool them all. journal/narrow-costs.md has each size's period.
+fn choose_segment_size(update_dtype: UpdateDtype, site_count: usize, disk_share_count: u64, limits: &Limits) -> usize {
+    let factor = match update_dtype {
+        _ if site_count as f64 * update_dtype.get_encoded_fraction() <= disk_share_count as f64 => 1,
+        UpdateDtype::F32 => 1,
+        UpdateDtype::BF16 => 2,
+        UpdateDtype::Mxfp8 | UpdateDtype::Mxfp4 => 4,
+    };
+    let max_size = (site_count / MIN_LONG_SEGMENT_COUNT).min(limits.memory_block_count / MIN_LONG_ROW_COUNT);
+    1 << max_size.clamp(SEGMENT_SITE_COUNT, factor * SEGMENT_SITE_COUNT).ilog2()
+}
+
 impl Chain {
+    /// Returns about how many sites a segment has.
+    pub fn get_segment_size(&self) -> usize {
+        self.target_segment_size.unwrap_or(SEGMENT_SITE_COUNT)
+    }
+
     /// The passes and segments are those that would remain if the `suspects` were dropped.
     pub fn rebuild(&mut self, members: &Members, suspects: &[SiteId], assignment: &RoundAssignment, limits: &Limits) {
         let mut previous = std::mem::take(&mut self.segments);
@@ -112,7 +139,16 @@ impl Chain {
         let accepted_count = self.passes.partition_point(|pass| pass.group_index < accepted_group_count);
         self.accepted_checkpoint = self.passes.drain(..accepted_count).next_back().map(|pass| pass.name);
         self.undecided_count = assignment.undecided_groups.iter().map(|&(_, count)| count as usize).sum();
-        self.is_merged |= members.len() + self.undecided_count >= MIN_MERGED_SITE_COUNT;
+        let site_count = members.len() + self.undecided_count;
+        self.target_segment_size = self.target_segment_size.or_else(|| {
+            Some(choose_segment_size(
+                members.values().next()?.offer.update_dtype,
+                site_count,
+                self.disk_share_count,
+                limits,
+            ))
+        });
+        self.is_merged |= site_count >= MIN_MERGED_SITE_COUNT;
         if self.is_merged {
             let first_checkpoint = shape.groups.iter().take_while(|group| !group.is_checkpoint).count() as u32;
             self.merge_passes(
@@ -142,16 +178,19 @@ impl Chain {
         let mean_weight = self.passes.last().map_or(0, |pass| pass.total_weight / members.len() as u64);
         let (mut weights, mut max_weight, mut first_site_index) = (weights.into_iter().peekable(), 0, 0);
         let (mut undecided_groups, mut absent_weight) = (assignment.undecided_groups.iter().peekable(), 0);
+        let segment_size = self.get_segment_size();
+        let group_count = segment_size.div_ceil(MAX_GROUP_SIZE) as u32;
         for pass in &self.passes {
             let is_earlier = |group: &Group| pass.sites.first().is_none_or(|(site, _)| group.last_site < *site);
             let mut preceding_weight = pass.total_weight - add_weights(&pass.sites);
-            for group_index in shape.groups.partition_point(is_earlier) as u32..=pass.group_index {
-                let mut is_decided = true;
-                while let Some((index, site_count)) = undecided_groups.next_if(|(index, _)| *index <= group_index) {
+            let group_indexes = Vec::from_iter(shape.groups.partition_point(is_earlier) as u32..=pass.group_index);
+            for groups in group_indexes.chunk_by(|left, right| left / group_count == right / group_count) {
+                let (groups, mut is_decided) = (groups[0]..groups[0] + groups.len() as u32, true);
+                while let Some((index, site_count)) = undecided_groups.next_if(|(index, _)| *index < groups.end) {
                     absent_weight += u64::from(*site_count) * mean_weight;
-                    is_decided = *index < group_index;
+                    is_decided = *index < groups.start;
                 }
-                for sites in cut_group(shape, members, group_index) {
+                for sites in cut_groups(shape, members, groups, segment_size) {
                     self.max_segment_size = self.max_segment_size.max(sites.len());
                     let (first_site, site_count, weight) = (sites[0].0, sites.len(), add_weights(&sites));
                     while let Some((_, weight)) = weights.next_if(|(site, _)| *site <= sites[site_count - 1].0) {
@@ -303,16 +342,99 @@ fn add_weights(sites: &[(SiteId, Offer)]) -> u64 {
 }
 
 /// Dropped sites count toward the segments' sizes, so that a drop changes only its own segment.
-fn cut_group(shape: &RoundShape, members: &Members, group_index: u32) -> Vec<Arc<[(SiteId, Offer)]>> {
-    let previous_group = group_index.checked_sub(1).map(|index| shape.groups[index as usize]);
+fn cut_groups(
+    shape: &RoundShape,
+    members: &Members,
+    groups: Range<u32>,
+    segment_size: usize,
+) -> Vec<Arc<[(SiteId, Offer)]>> {
+    let previous_group = groups.start.checked_sub(1).map(|index| shape.groups[index as usize]);
     let start = previous_group.map_or(Bound::Unbounded, |group| Bound::Excluded(group.last_site));
     let offered: Vec<_> =
-        members.range((start, Bound::Included(shape.groups[group_index as usize].last_site))).collect();
-    let segment_count = ((offered.len() + SEGMENT_SITE_COUNT / 2) / SEGMENT_SITE_COUNT).max(1);
+        members.range((start, Bound::Included(shape.groups[groups.end as usize - 1].last_site))).collect();
+    let segment_count = ((offered.len() + segment_size / 2) / segment_size).max(1);
     let chunks = offered.chunks(offered.len().div_ceil(segment_count).max(1));
     let segments = chunks.map(|chunk| {
         let contributing = chunk.iter().filter(|(_, member)| !member.is_dropped);
         contributing.map(|(site, member)| (**site, member.offer)).collect::<Arc<[_]>>()
     });
     segments.filter(|sites| !sites.is_empty()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::geometry::RoundKind;
+    use crate::settings::SpoolPolicy;
+
+    /// Returns the sizes of the segments after the first checkpoint, and whether each is decided. A checkpoint has four groups.
+    fn describe_segments(
+        update_dtype: UpdateDtype,
+        (site_count, memory_block_count, disk_share_count): (u64, usize, u64),
+        absent_site: Option<u64>,
+    ) -> Vec<(usize, bool)> {
+        let build_group = |index: u64| Group {
+            last_site: SiteId(32 * index),
+            is_checkpoint: index.is_multiple_of(4),
+            is_barrier: false,
+        };
+        let groups = (1..=site_count / 32).map(build_group).collect();
+        let (round, kind) = (Default::default(), RoundKind::Average);
+        let shape = RoundShape { round, kind, groups, step_output_count: 0, has_empty_checkpoints: true };
+        let offer = Offer { weight: 1, update_dtype, ..Offer::default() };
+        let member = Member { offer, is_dropped: false, changed_at: Default::default() };
+        let members =
+            (1..=site_count).filter(|&site| Some(site) != absent_site).map(|site| (SiteId(site), member)).collect();
+        let assignment = RoundAssignment {
+            shape,
+            undecided_groups: Vec::from_iter(absent_site.map(|site| ((site as u32 - 1) / 32, 1))),
+            changed_members: Vec::new(),
+            slices: Vec::new(),
+            accepted_group_count: 0,
+            checkpoint_digests: Vec::new(),
+            runnable_group_count: 0,
+            is_norm_checked: false,
+        };
+        let limits = Limits {
+            memory_block_count,
+            transit_block_count: memory_block_count,
+            batch_block_count: 1,
+            heap_bytes_per_block: 1024,
+            upload_connection_limit: 2000,
+            min_masked_site_count: 8,
+            spool_limit_bytes: 0,
+            spool_policy: SpoolPolicy::Adaptive,
+            max_ingress: None,
+        };
+        let mut chain = Chain { disk_share_count, ..Chain::default() };
+        chain.rebuild(&members, &[], &assignment, &limits);
+        chain.get_segments(7).iter().map(|segment| (segment.sites.len(), segment.is_decided)).collect()
+    }
+
+    #[test]
+    fn lengthen_the_segments_of_large_narrow_rounds_that_exceed_the_disk() {
+        for (dtype, round, expected) in [
+            (UpdateDtype::F32, (2048, 20_000, 200), 16),
+            (UpdateDtype::BF16, (2048, 20_000, 200), 32),
+            (UpdateDtype::Mxfp8, (2048, 20_000, 200), 64),
+            (UpdateDtype::Mxfp8, (896, 20_000, 200), 32),
+            (UpdateDtype::Mxfp4, (256, 20_000, 0), 16),
+            (UpdateDtype::Mxfp4, (2048, 2000, 200), 32),
+            (UpdateDtype::Mxfp8, (2048, 20_000, 600), 16),
+        ] {
+            assert_eq!(
+                describe_segments(dtype, round, None),
+                vec![(expected, true); 128 / expected],
+                "{dtype} {round:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn leave_a_segment_undecided_while_a_site_of_either_group_can_offer() {
+        for absent_site in [130, 190] {
+            let segments = describe_segments(UpdateDtype::Mxfp8, (2048, 20_000, 200), Some(absent_site));
+            assert_eq!(segments, [(63, false), (64, true)]);
+        }
+    }
 }

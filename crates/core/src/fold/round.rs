@@ -12,7 +12,6 @@ use super::intake::Intake;
 use super::job::{BlockBuffer, BlockDigests, Summary};
 use super::log::{Log, LogKey, compute_page_bytes};
 use super::memory::{Memory, Quota};
-use super::passes::SEGMENT_SITE_COUNT;
 use super::progress::ProgressMeter;
 use super::scheduler::{History, Scheduler};
 use super::sites::SiteState;
@@ -48,6 +47,7 @@ pub struct Carryover {
     drop_history: DropHistory,
     /// The reserved blocks. A hung disk keeps those of its writes beyond the end of their round.
     memory: Quota,
+    disk_bytes: Option<u64>,
 }
 
 /// The caller reports an event with a `handle_*` method, then calls `poll_actions` with the current time and executes
@@ -70,6 +70,8 @@ pub struct RoundFold<B> {
     lane_count: u64,
     /// The disk space for this round's sums and spool.
     disk_bytes: u64,
+    /// The last value of `handle_disk_space`, which is the previous round's until its first call.
+    last_disk_bytes: Option<u64>,
     /// As in the last `Load`.
     log_capacity_bytes: u64,
     starved_tick_count: u32,
@@ -127,6 +129,7 @@ impl<B: BlockBuffer> RoundFold<B> {
             members: Members::new(),
             lane_count: 0,
             disk_bytes: u64::MAX,
+            last_disk_bytes: carryover.disk_bytes,
             log_capacity_bytes: 0,
             starved_tick_count: 0,
             have_live_names_changed: false,
@@ -183,6 +186,7 @@ impl<B: BlockBuffer> RoundFold<B> {
             history: self.scheduler.build_history(),
             drop_history: self.drop_history.clone().remove_recovered_sites(&self.members),
             memory: self.context.memory.buffers.clone(),
+            disk_bytes: self.last_disk_bytes,
         }
     }
 
@@ -336,6 +340,7 @@ impl<B: BlockBuffer> RoundFold<B> {
     /// `suspects` are pending sites.
     fn rebuild_chain(&mut self, suspects: &[SiteId]) {
         let (context, assignment) = (&mut self.context, self.assignment.as_ref().expect("an assignment is applied"));
+        context.chain.disk_share_count = self.last_disk_bytes.unwrap_or(u64::MAX) / context.share_bytes.max(1);
         context.chain.rebuild(&self.members, suspects, assignment, &context.limits);
         context.sealed.extend(context.unmeasured.drain());
         context.sealed.retain(|key, _| context.chain.is_live(&key.name));
@@ -356,7 +361,7 @@ impl<B: BlockBuffer> RoundFold<B> {
     /// Sets the disk space that this round's sums and spool may take, what they hold already included.
     pub fn handle_disk_space(&mut self, disk_bytes: u64) {
         let previous_count = self.context.chain.runnable_group_count;
-        self.disk_bytes = disk_bytes;
+        (self.disk_bytes, self.last_disk_bytes) = (disk_bytes, Some(disk_bytes));
         self.divide_disk_space();
         if self.context.chain.runnable_group_count != previous_count {
             self.sums.reconcile_tasks(&mut self.context);
@@ -383,10 +388,10 @@ impl<B: BlockBuffer> RoundFold<B> {
             *is_rewind_due = true;
         }
         let maskable = chain.segments.iter().filter(|segment| segment.is_maskable);
-        let summary_count = (maskable.count() + chain.undecided_count / SEGMENT_SITE_COUNT) as u64;
+        let summary_count = (maskable.count() + chain.undecided_count / chain.get_segment_size()) as u64;
         // A fifth more is for the summaries of segments that lose a site.
         let summary_bytes = (SUMMARY_LANE_BYTES + 1) as u64 * self.lane_count;
-        let segment_count = ((self.members.len() + chain.undecided_count) / SEGMENT_SITE_COUNT) as u64;
+        let segment_count = ((self.members.len() + chain.undecided_count) / chain.get_segment_size()) as u64;
         log.input_byte_limit = limits.spool_limit_bytes.min(match limits.spool_policy {
             SpoolPolicy::None => 0,
             SpoolPolicy::All => unreserved_bytes,

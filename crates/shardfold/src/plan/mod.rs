@@ -204,6 +204,7 @@ impl PlanArguments {
             seed: self.sites.get_data_seed(0),
             vector,
             distribution: self.sites.distribution,
+            update_dtype: self.sites.update_dtype,
             hardware: Hardware {
                 ingress_rates: self.list_rates(link_rate),
                 ingress_jitter: self.ingress_jitter,

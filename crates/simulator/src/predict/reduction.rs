@@ -111,6 +111,7 @@ pub(super) fn reduce_scenario(scenario: &Scenario, original: &Scenario) -> (Conf
         Workload {
             plans,
             distribution,
+            update_dtype: scenario.update_dtype,
             byte_scale,
             update_scale,
             merge_count,

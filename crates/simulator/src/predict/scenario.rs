@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use shardfold_core::fold::Limits;
 use shardfold_core::geometry::VectorSpec;
+use shardfold_core::update_kind::UpdateDtype;
 
 use crate::costs::Costs;
 use crate::values::Distribution;
@@ -20,6 +21,8 @@ pub struct Scenario {
     pub seed: u64,
     pub vector: VectorSpec,
     pub distribution: Distribution,
+    /// It sets the size of segments and of spooled inputs. The caller scales the links' rates.
+    pub update_dtype: UpdateDtype,
     pub hardware: Hardware,
     /// In ID order.
     pub sites: Vec<SitePlan>,
