@@ -56,8 +56,7 @@ GB of float32 per second for storing 512 MiB of blocks and adding them later, on
 | Keep the narrow bytes, and decode each block into the cache to add it | 4.1 | 6.4 | 9.4 |
 
 Against non-temporal stores, that saves 0.03, 0.12 and 0.18 CPU-seconds for each GB.
-It is not built: the fold's jobs would decode inputs tile by tile, and the spool and the memory's accounting would hold blocks of two sizes. Counting a narrow block at its
-own size would gain more than the kernel does, because four times as many blocks could wait for their turn instead of being summarized.
+[Aggregators keep the stored form](#aggregators-keep-the-stored-form) has what was built.
 
 ## Where the time went
 
@@ -92,7 +91,85 @@ offer therefore differs from that of the same values in float32, and a receipt n
 
 The two-pass column is computed from the first two. The kernels are bound by their vector operations, so one pass saves only the second search for the maximum.
 
+## Aggregators keep the stored form
+
+The pool and the log hold a block's spans, and masked lanes stay narrow on the heap. A job widens 1,056 lanes of four inputs at a time into the L1 cache, and the float32 kernels add
+them. A stored block is narrow exactly if it is shorter than its row, so no message has a flag, and the log's index keeps such lengths. The log's pages are 4 KiB.
+
+The checksum no longer checks the decoder, so a wrong kernel would now change a result instead of dropping a site. The NumPy reference and `verify`, which does not decode, cover that.
+A site can hash spans that no client would write. They decode alike on every aggregator, an invalid value still drops the site, and `verify` reports that the given file is not the offered one.
+
+| CPU-seconds of upload threads, 1,100 sites x 24 MB of MXFP8 on a busy Xeon, segments of 64, with narrow blocks but widened masked lanes | Of 33.4 |
+|---|---|
+| Zeroing the lanes' buffers | 2.1 |
+| The allocator, which sorts free chunks of many sizes | 2.0 |
+| Decoding runs into those cold buffers | 1.5 |
+
+That led to narrow masked lanes, in buffers of 4 sizes for each power of two.
+
+### Periods
+
+`production-rate --update-size 192MB --seed 9127 --values deltas --update-dtype mxfp8 --result-dtype bf16` on the idle EPYC. **Each row is one run**, and all were verified. The later rows
+have the sites' changes above too, which were not timed apart from the aggregators'. The bound is 30.1 s.
+
+| | Period, s | Production, min | Sent | Written | Aggregators' CPU, s | Sites' CPU, s |
+|---|---|---|---|---|---|---|
+| 7ae2cc3b, under `perf` | 98.7 | 16.1 | 1.36 | 0.081 | 567 | 1,252 |
+| The same without dropouts and restarts | 73.7 | 12.0 | 1.17 | 0.060 | 411 | 1,077 |
+| The stored form everywhere, segments of 16 | 83.0 | 13.5 | 1.35 | 0.080 | 442 | 817 |
+| **Segments of 32**, under `perf` on a contended host | 66.5 | 10.8 | 1.39 | 0.053 | 360 | 884 |
+| **Segments of 32**, with `--no-compression --spool-limit 0B` | 62.2 | 10.1 | 1.44 | 0.054 | 349 | 818 |
+| Segments of 64 | 58.1 | 9.5 | 1.55 | 0.039 | 307 | 829 |
+| That, with grants of up to 32 blocks instead of 8, and no spool | 59.1 | 9.6 | 1.58 | 0.039 | 328 | 845 |
+| No summaries and no spool, and every stalled site a suspect | 66.0 | 10.7 | 1.83 | 0.029 | 231 | 775 |
+
+The first guess was that the CPU limited the period. From 40 s on, the aggregators waited for the disk half of the time, and a fifth less CPU time left that as it was.
+Summaries were 21 of the 28 GB written, and each is read again. Larger grants gained nothing: 8 narrow blocks already fill one read of the socket.
+
+### The size of a segment
+
+**Simulated** at full length with `--values deltas --result-dtype bf16 --thread-rate 6GB/s`, in seconds, one seed unless there are three. The `production-rate` rows are whole periods
+without compression, with half the usual cost of a block, with spooled inputs at their float32 size, and from 64 on with groups of that size. The others are rounds with `--faults`.
+
+| Sites in a segment | 16 | 32 | 64 | 128 | No summaries |
+|---|---|---|---|---|---|
+| `production-rate`, `mxfp8` | 652 | 483 | 468 | | 515, or 538 without more suspects |
+| With 3% dropouts | 673 | 501 | 504 | | |
+| With 8% dropouts | 742 | 558 | 541 | | |
+| With a disk of 5 GB/s | 421 | | | | |
+| `production-rate`, `bf16` | 671 | 551 | 611 | | |
+| `production-rate`, `mxfp4` | | | 447 | 460 | 473 |
+| `production-fast`, `mxfp8` | 621 | 509, 472, 523 | 611, 560, 565 | | |
+| `production-slow`, `mxfp8` | 465 | 544 | 522 | | |
+| `many-slow`, `mxfp8` | 308 | 303 | 362 | | |
+
+**Segments have 32 sites** where the disk cannot hold all narrow inputs. 64 is faster on loopback, but loses 8 to 20% in `production-fast`, which has round trips and a lost aggregator. The commit
+"Lengthen the segments of large narrow rounds" has that size, with segments that join two groups.
+
+| Also simulated on `production-rate` | Seconds |
+|---|---|
+| Shorter segments after a round with many dropouts | Wrong: see the rows above. It was removed |
+| Segments of 16, and no summaries of rows that follow the sum | 671 against 652. Some site is always stalled, so nearly every row runs ahead |
+| Segments of 32, and every stalled site a suspect | 503 against 483 |
+| That, and no summaries above 40% of masked lanes; or rebases while 1.2 drops are expected | 502; 496 |
+| Segments of 64, but of 16 among the first 128 and the last 264 sites | 641, with the disk full for the last 300 s. The cause was not found |
+| No summaries, and 0.6 times the sender limit | 519 against 515 |
+
+### Why 6 minutes is missed
+
+Without compression the simulated ingress is empty for the first 100 s, and the last site offers after 340 s. A late dropout then adds its timeout and a resend.
+Even with a disk of 5 GB/s, the period takes 7 minutes. So 6 minutes need downloads that are compressed to about a third of BF16, and cores for that on both sides. In the runs above the sites
+used 19 to 21 of their 24 cores until the downloads ended, after 24 to 35 s, and the aggregators 6 to 7.5 of their 8 from then on.
+
+The ingress limit and the sites' limits count wire bytes. The scheduler's rates, capacity and shares all count float32 bytes, and it uses only their ratios. Its initial guess of the capacity is
+the link's rate, which is too low for a narrow round until it has measured one.
+
 ## Untried
 
+- **Credit at the narrow size.** An aggregator does not know which lanes are rounded, so it reserves a float32 block for each request, and float32 lanes for each mask. With round trips that is
+  the likely reason why segments of 64 lose. The round's geometry would need the rounded ranges, and the pool buffers of two sizes.
+- With segments of 32, decoding and adding take 33 of the aggregators' CPU-seconds, and decoding runs 18. One kernel for the first two, and F16C for runs, might halve both.
+- A row that is added and summarized is widened twice. The summary's terms could be added to the totals instead.
 - A mask takes 4 KiB for each block and site, a quarter of an MXFP4 block. Above a third or so of the lanes, resending the narrow block would cost less than mask and runs.
 - A step on deltas reads and hashes the rounded base, which it does not need.
+- A narrow block of 16 KiB takes two pages of the log in MXFP8, although it exceeds one by only 133 bytes.

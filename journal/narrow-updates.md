@@ -1,7 +1,7 @@
 # Narrow updates
 
 A float32 period moves 216 TB each way, and the wire's precision was the model's. `--update-dtype` lets sites round their deltas to BF16, MXFP8 or
-MXFP4. [The manual](../docs/narrow-updates.md) has the formats. [narrow-results.md](narrow-results.md) has the downloads, and [narrow-costs.md](narrow-costs.md) the later work on CPU time, which replaced the kernels, the runs and the compression below.
+MXFP4. [The manual](../docs/narrow-updates.md) has the formats. [narrow-results.md](narrow-results.md) has the downloads, and [narrow-costs.md](narrow-costs.md) the later work on CPU time, which replaced the kernels, the runs, the compression and the widened digests below.
 
 ## Where the rounding happens
 
@@ -80,7 +80,6 @@ loaded machine, on loopback, and the build had no LTO. The times are therefore r
 
 ## Untried
 
-- The spool holds decoded blocks. Keeping the encoded ones would cut its disk traffic by the same factors, and a production period waits for the disk for a third of its time.
 - Credit counts decoded bytes, so an upload that memory and round trips limit gains nothing.
 - A site rounds each block and then finds its scales again to encode it. One fused pass would save about a third of that.
 - Entropy coding of the MX elements and scales.

@@ -16,9 +16,6 @@ use crate::statistics::UpdateStatistics;
 use crate::sum_name::{SumKind, SumName};
 use crate::update_kind::{UpdateDtype, UpdateKind};
 
-/// The most sites in one group by default. All of them are connected to each aggregator at once.
-pub(crate) const MAX_GROUP_SIZE: usize = 32;
-
 /// A site's promise of one finished update.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Offer {

@@ -1,8 +1,10 @@
 //! The division of a round's invited sites into groups.
 
-use crate::chain::{Group, MAX_GROUP_SIZE};
+use crate::chain::Group;
 use crate::ids::SiteId;
 
+/// The most sites in one pass by default. All of them are connected to each aggregator at once.
+const MAX_GROUP_SIZE: usize = 32;
 /// One block of each site of a pass must fit in an aggregator's memory.
 pub(super) const MAX_PASS_SIZE: usize = 128;
 /// A group is a checkpoint once this many sites follow the previous one, which gives one for about 64 sites.

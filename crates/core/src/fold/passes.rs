@@ -5,7 +5,7 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use super::Limits;
-use crate::chain::{Group, MAX_GROUP_SIZE, Member, Members, Offer, Pass, RoundShape, build_chain};
+use crate::chain::{Group, Member, Members, Offer, Pass, RoundShape, build_chain};
 use crate::ids::SiteId;
 use crate::protocol::assignment::RoundAssignment;
 use crate::statistics::Statistic;
@@ -14,9 +14,11 @@ use crate::update_kind::UpdateDtype;
 
 /// About this many sites form a segment. A dropout makes the others resend, and a summary takes 1.25 inputs' space.
 pub(super) const SEGMENT_SITE_COUNT: usize = 16;
-/// A round has at least this many longer segments, because the earliest ones mask most of their lanes.
+/// A summary takes the same disk and CPU time for narrow updates, whereas resends shrink. journal/narrow-costs.md has each size's period.
+const LONG_SEGMENT_SITE_COUNT: usize = 32;
+/// A round has at least this many long segments, because the earliest ones mask most of their lanes.
 const MIN_LONG_SEGMENT_COUNT: usize = 16;
-/// The memory holds at least this many rows of a longer segment.
+/// The memory holds at least this many rows of a long segment.
 const MIN_LONG_ROW_COUNT: usize = 32;
 
 /// A site whose norm and largest magnitude are within this many medians counts with its own weight.
@@ -35,7 +37,7 @@ pub(super) struct SegmentId {
     serial: u64,
 }
 
-/// Consecutive sites of one pass, whose blocks are added or summarized together.
+/// Consecutive sites of one group, whose blocks are added or summarized together.
 #[derive(Clone, Debug)]
 pub(super) struct Segment {
     pub id: SegmentId,
@@ -53,7 +55,7 @@ pub(super) struct Segment {
     pub preceding_weight: u64,
     /// The same once the earlier sites that can still offer have done so, with the mean weight.
     pub expected_weight: u64,
-    /// No other site of its groups can offer.
+    /// No other site of its group can offer.
     pub is_decided: bool,
 }
 
@@ -94,17 +96,13 @@ pub(super) struct Chain {
     is_merged: bool,
 }
 
-/// A summary takes the same disk and CPU time for any `update_dtype`, whereas resends shrink with it. A segment of narrow updates
-/// therefore has more sites, unless the disk could spool them all. journal/narrow-costs.md has each size's period.
+/// A disk that can spool all inputs needs few summaries, so it gains nothing from long segments.
 fn choose_segment_size(update_dtype: UpdateDtype, site_count: usize, disk_share_count: u64, limits: &Limits) -> usize {
-    let factor = match update_dtype {
-        _ if site_count as f64 * update_dtype.get_encoded_fraction() <= disk_share_count as f64 => 1,
-        UpdateDtype::F32 => 1,
-        UpdateDtype::BF16 => 2,
-        UpdateDtype::Mxfp8 | UpdateDtype::Mxfp4 => 4,
-    };
-    let max_size = (site_count / MIN_LONG_SEGMENT_COUNT).min(limits.memory_block_count / MIN_LONG_ROW_COUNT);
-    1 << max_size.clamp(SEGMENT_SITE_COUNT, factor * SEGMENT_SITE_COUNT).ilog2()
+    let is_long = !update_dtype.is_f32()
+        && site_count as f64 * update_dtype.get_encoded_fraction() > disk_share_count as f64
+        && site_count >= MIN_LONG_SEGMENT_COUNT * LONG_SEGMENT_SITE_COUNT
+        && limits.memory_block_count >= MIN_LONG_ROW_COUNT * LONG_SEGMENT_SITE_COUNT;
+    if is_long { LONG_SEGMENT_SITE_COUNT } else { SEGMENT_SITE_COUNT }
 }
 
 impl Chain {
@@ -141,12 +139,8 @@ impl Chain {
         self.undecided_count = assignment.undecided_groups.iter().map(|&(_, count)| count as usize).sum();
         let site_count = members.len() + self.undecided_count;
         self.target_segment_size = self.target_segment_size.or_else(|| {
-            Some(choose_segment_size(
-                members.values().next()?.offer.update_dtype,
-                site_count,
-                self.disk_share_count,
-                limits,
-            ))
+            let update_dtype = members.values().next()?.offer.update_dtype;
+            Some(choose_segment_size(update_dtype, site_count, self.disk_share_count, limits))
         });
         self.is_merged |= site_count >= MIN_MERGED_SITE_COUNT;
         if self.is_merged {
@@ -178,19 +172,16 @@ impl Chain {
         let mean_weight = self.passes.last().map_or(0, |pass| pass.total_weight / members.len() as u64);
         let (mut weights, mut max_weight, mut first_site_index) = (weights.into_iter().peekable(), 0, 0);
         let (mut undecided_groups, mut absent_weight) = (assignment.undecided_groups.iter().peekable(), 0);
-        let segment_size = self.get_segment_size();
-        let group_count = segment_size.div_ceil(MAX_GROUP_SIZE) as u32;
         for pass in &self.passes {
             let is_earlier = |group: &Group| pass.sites.first().is_none_or(|(site, _)| group.last_site < *site);
             let mut preceding_weight = pass.total_weight - add_weights(&pass.sites);
-            let group_indexes = Vec::from_iter(shape.groups.partition_point(is_earlier) as u32..=pass.group_index);
-            for groups in group_indexes.chunk_by(|left, right| left / group_count == right / group_count) {
-                let (groups, mut is_decided) = (groups[0]..groups[0] + groups.len() as u32, true);
-                while let Some((index, site_count)) = undecided_groups.next_if(|(index, _)| *index < groups.end) {
+            for group_index in shape.groups.partition_point(is_earlier) as u32..=pass.group_index {
+                let mut is_decided = true;
+                while let Some((index, site_count)) = undecided_groups.next_if(|(index, _)| *index <= group_index) {
                     absent_weight += u64::from(*site_count) * mean_weight;
-                    is_decided = *index < groups.start;
+                    is_decided = *index < group_index;
                 }
-                for sites in cut_groups(shape, members, groups, segment_size) {
+                for sites in cut_group(shape, members, group_index, self.get_segment_size()) {
                     self.max_segment_size = self.max_segment_size.max(sites.len());
                     let (first_site, site_count, weight) = (sites[0].0, sites.len(), add_weights(&sites));
                     while let Some((_, weight)) = weights.next_if(|(site, _)| *site <= sites[site_count - 1].0) {
@@ -342,16 +333,16 @@ fn add_weights(sites: &[(SiteId, Offer)]) -> u64 {
 }
 
 /// Dropped sites count toward the segments' sizes, so that a drop changes only its own segment.
-fn cut_groups(
+fn cut_group(
     shape: &RoundShape,
     members: &Members,
-    groups: Range<u32>,
+    group_index: u32,
     segment_size: usize,
 ) -> Vec<Arc<[(SiteId, Offer)]>> {
-    let previous_group = groups.start.checked_sub(1).map(|index| shape.groups[index as usize]);
+    let previous_group = group_index.checked_sub(1).map(|index| shape.groups[index as usize]);
     let start = previous_group.map_or(Bound::Unbounded, |group| Bound::Excluded(group.last_site));
     let offered: Vec<_> =
-        members.range((start, Bound::Included(shape.groups[groups.end as usize - 1].last_site))).collect();
+        members.range((start, Bound::Included(shape.groups[group_index as usize].last_site))).collect();
     let segment_count = ((offered.len() + segment_size / 2) / segment_size).max(1);
     let chunks = offered.chunks(offered.len().div_ceil(segment_count).max(1));
     let segments = chunks.map(|chunk| {
@@ -364,77 +355,31 @@ fn cut_groups(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::geometry::RoundKind;
     use crate::settings::SpoolPolicy;
-
-    /// Returns the sizes of the segments after the first checkpoint, and whether each is decided. A checkpoint has four groups.
-    fn describe_segments(
-        update_dtype: UpdateDtype,
-        (site_count, memory_block_count, disk_share_count): (u64, usize, u64),
-        absent_site: Option<u64>,
-    ) -> Vec<(usize, bool)> {
-        let build_group = |index: u64| Group {
-            last_site: SiteId(32 * index),
-            is_checkpoint: index.is_multiple_of(4),
-            is_barrier: false,
-        };
-        let groups = (1..=site_count / 32).map(build_group).collect();
-        let (round, kind) = (Default::default(), RoundKind::Average);
-        let shape = RoundShape { round, kind, groups, step_output_count: 0, has_empty_checkpoints: true };
-        let offer = Offer { weight: 1, update_dtype, ..Offer::default() };
-        let member = Member { offer, is_dropped: false, changed_at: Default::default() };
-        let members =
-            (1..=site_count).filter(|&site| Some(site) != absent_site).map(|site| (SiteId(site), member)).collect();
-        let assignment = RoundAssignment {
-            shape,
-            undecided_groups: Vec::from_iter(absent_site.map(|site| ((site as u32 - 1) / 32, 1))),
-            changed_members: Vec::new(),
-            slices: Vec::new(),
-            accepted_group_count: 0,
-            checkpoint_digests: Vec::new(),
-            runnable_group_count: 0,
-            is_norm_checked: false,
-        };
-        let limits = Limits {
-            memory_block_count,
-            transit_block_count: memory_block_count,
-            batch_block_count: 1,
-            heap_bytes_per_block: 1024,
-            upload_connection_limit: 2000,
-            min_masked_site_count: 8,
-            spool_limit_bytes: 0,
-            spool_policy: SpoolPolicy::Adaptive,
-            max_ingress: None,
-        };
-        let mut chain = Chain { disk_share_count, ..Chain::default() };
-        chain.rebuild(&members, &[], &assignment, &limits);
-        chain.get_segments(7).iter().map(|segment| (segment.sites.len(), segment.is_decided)).collect()
-    }
 
     #[test]
     fn lengthen_the_segments_of_large_narrow_rounds_that_exceed_the_disk() {
-        for (dtype, round, expected) in [
-            (UpdateDtype::F32, (2048, 20_000, 200), 16),
-            (UpdateDtype::BF16, (2048, 20_000, 200), 32),
-            (UpdateDtype::Mxfp8, (2048, 20_000, 200), 64),
-            (UpdateDtype::Mxfp8, (896, 20_000, 200), 32),
-            (UpdateDtype::Mxfp4, (256, 20_000, 0), 16),
-            (UpdateDtype::Mxfp4, (2048, 2000, 200), 32),
-            (UpdateDtype::Mxfp8, (2048, 20_000, 600), 16),
+        for (dtype, site_count, memory_block_count, disk_share_count, expected) in [
+            (UpdateDtype::F32, 2048, 20_000, 200, 16),
+            (UpdateDtype::BF16, 2048, 20_000, 600, 32),
+            (UpdateDtype::Mxfp8, 2048, 20_000, 600, 16),
+            (UpdateDtype::Mxfp8, 512, 1024, 100, 32),
+            (UpdateDtype::Mxfp8, 511, 1024, 100, 16),
+            (UpdateDtype::Mxfp8, 512, 1023, 100, 16),
         ] {
-            assert_eq!(
-                describe_segments(dtype, round, None),
-                vec![(expected, true); 128 / expected],
-                "{dtype} {round:?}"
-            );
-        }
-    }
-
-    #[test]
-    fn leave_a_segment_undecided_while_a_site_of_either_group_can_offer() {
-        for absent_site in [130, 190] {
-            let segments = describe_segments(UpdateDtype::Mxfp8, (2048, 20_000, 200), Some(absent_site));
-            assert_eq!(segments, [(63, false), (64, true)]);
+            let limits = Limits {
+                memory_block_count,
+                transit_block_count: memory_block_count,
+                batch_block_count: 1,
+                heap_bytes_per_block: 1024,
+                upload_connection_limit: 2000,
+                min_masked_site_count: 8,
+                spool_limit_bytes: 0,
+                spool_policy: SpoolPolicy::Adaptive,
+                max_ingress: None,
+            };
+            let size = choose_segment_size(dtype, site_count, disk_share_count, &limits);
+            assert_eq!(size, expected, "{dtype}: site_count={site_count} {limits:?}");
         }
     }
 }
