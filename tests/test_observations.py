@@ -7,6 +7,7 @@ import time
 from tests.support.cluster import Cluster
 from tests.support.command import BINARY, wait_until
 from tests.support.monitor import fetch_page_data
+from tests.support.recovery import recover_after_all_reports, restore_coordinators, save_coordinators
 from tests.support.workload import Workload
 
 
@@ -18,16 +19,19 @@ def explain_round(cluster: Cluster, round_number: int) -> dict:
     return cluster.run_command("round", "explain", round_number).expect_success()
 
 
-def replace_leader(cluster: Cluster) -> None:
-    """Waits until the other coordinators have the measurements of the last round."""
-    leader = cluster.get_leader()
+def wait_for_measurements(cluster: Cluster) -> None:
+    """Waits until every coordinator has those of the last round."""
     for node in cluster.list_nodes("coordinator"):
         wait_until(
             lambda node=node: fetch_page_data(cluster, node)["rounds"][0]["findings"],
             f"the measurements on {node}",
             lambda findings: any("The period took" in finding for finding in findings),
         )
-    cluster.kill_nodes(leader)
+
+
+def replace_leader(cluster: Cluster) -> None:
+    wait_for_measurements(cluster)
+    cluster.kill_nodes(cluster.get_leader())
 
 
 def test_site_list_keeps_versions_and_contacts_across_a_change_of_leader(cluster, workload):
@@ -73,3 +77,22 @@ def test_explanation_divides_the_period_and_survives_a_change_of_leader(start_cl
 
     replace_leader(cluster)
     assert explain_round(cluster, round_number) == explanation
+
+
+def test_restore_returns_to_the_observations_of_the_backup(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=2)
+
+    def commit_round(sites):
+        round_number = cluster.run_round({site: workload.paths[site] for site in sites}, workload.weights)
+        wait_for_measurements(cluster)
+        return round_number
+
+    saved_round = commit_round([1, 2])
+    explanation, snapshots = explain_round(cluster, saved_round), save_coordinators(cluster)
+    later_round = commit_round([2, 3])
+    restore_coordinators(cluster, snapshots)
+    recover_after_all_reports(cluster)
+    assert explain_round(cluster, saved_round) == explanation
+    assert "No measurements of the round are kept." in explain_round(cluster, later_round)["findings"]
+    assert [site for site, info in list_sites(cluster).items() if info["version"]] == [1, 2]
+    assert explain_round(cluster, commit_round([3, 4]))["period"]["site_count"] == 2
