@@ -1,6 +1,46 @@
-# Independent checks of earlier commits
+# Independent checks
 
-None of these three harnesses found [the bugs of 0.3.0](../docs/promises.md#independent-checks). At `6a3d681` the second found aggregators at 102 and 106%
+## Before 0.7.0
+
+A model that wrote none of the product recorded every command of real clients while nodes failed, and checked the record against the promises, with its own NumPy reference.
+The harness is not in this repository. Its checker rejects 58 of 58 altered histories. It found no wrong sum, lost round, forbidden read or exceeded memory cap.
+
+| Commits | Clusters | Committed rounds | Aborted | Submits | Checked downloads | Faults of machines and regions |
+|---|---|---|---|---|---|---|
+| 7 from `7ae2cc3b` to `957756e8` | 21 in network namespaces, with ext4 images | 448 | 19 | 6,017 | 5,462 | 249 |
+
+- **Load.** Up to 56 sites, with updates of up to 4.5 MB, on one busy machine. All update and result dtypes, the optimizers with a learning-rate schedule, staleness, samples, quorums, model files, third copies, read access, roles and nginx, alone and combined.
+  Two clusters resent masked lanes, and two took uploads in 28 bits. Two began with a rolling upgrade from 0.6.0, and half of their sites kept that client.
+- **Short faults.** Kills, pauses, power loss, partitions, lost packets, and full, hung, wiped or old disks, also two lost disks at once.
+- **Memory.** RSS and socket buffers, sampled from outside, peaked at 165 of 256 MB with 1,800 sites in float32, and at 140 MB with 48 sites x 256 MB in `mxfp8` (`7ae2cc3b`).
+- **Not checked:** production sizes, long round trips, GPUs, archives, backups, key rotation, gateways, membership changes and clock steps.
+
+These faults lasted until their round ended. The site timeout was 10 s, and an upload took up to 5 s.
+
+| Fault | From its start to the end of the round |
+|---|---|
+| 30 or 45% of 24 sites freeze, are cut off, or reach only the coordinators | Up to 21 s |
+| The leader and a sixth or a third of the aggregators vanish | 4 to 6 s |
+| Both holders of an accepted sum stop | An abort after 22 to 35 s |
+
+Other checks used random or listed cases on local clusters:
+
+| Subject | Cases | Finds |
+|---|---|---|
+| Narrow rounds on random layouts, with ties, subnormal values and scales that rounding halves | 100 rounds, each with `verify` and receipts | None |
+| `ShardfoldCallback` with dropout, accumulation, evaluations, LoRA and error feedback | 10 configurations with 119 kills at random times. Each ended with the bits of an uninterrupted run | None |
+| `SiteLoop` with samples and read access | 4 configurations | [N603](bugs/N603-unreadable-result.md) |
+| The fix of N195 | 144 combinations of a wrapper and a way to end its run | [N600 and N602](bugs/N600-resume-from-evaluated-arrays.md) |
+| The fix of N233 | 29 architectures and forms of their names, with the real Trainer | [N601](bugs/N601-legacy-and-nested-names.md) |
+| The fixes of N240 and N241 | 64 combinations with dtypes, frozen tensors, rollbacks, read access and damaged caches | None |
+| The fix of N289 | 22 forms of a later save | Four pass, as its limit allows: `torch.export`, a bare `.npy`, a text pickle, and names over 255 bytes |
+
+**The harness had a gap.** It read the live round's number under a wrong key, so its earlier runs never aborted or cut off a round. The runs above do, except for the first.
+Narrow rounds of 36 sites sent no masks either, because [a mask](../docs/security.md#what-a-mask-reveals) needs many earlier sites. Counting the masked bytes showed that.
+
+## From `f492ae2` to `16f08ba`
+
+None of the following three harnesses found [the bugs of 0.3.0](../docs/promises.md#independent-checks). At `6a3d681` the second found aggregators at 102 and 106%
 of a 64 MB cap, which [limiting the arenas](allocator-arenas.md) fixed. This page has them in order.
 
 A second harness, with its own NumPy reference, found no wrong result, lost round or exceeded memory cap. A model wrote it from the documents and
