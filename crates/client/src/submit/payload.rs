@@ -27,6 +27,8 @@ const WRITE_BYTES: usize = CHUNK_BYTES as usize + 1024;
 const MAX_QUEUED_BYTES: usize = 64 << 10;
 /// A `ContentHashes` message has under 2 KiB.
 const MAX_QUEUED_HASH_MESSAGE_COUNT: usize = MAX_QUEUED_BYTES / 2048;
+/// After a run that `Codec::Float28` did not shorten, this many are sent raw, which takes one message for each.
+const SKIPPED_RUN_COUNT: u32 = 15;
 /// A larger segment than a jumbo frame is on loopback.
 const MAX_NETWORK_SEGMENT_BYTES: u64 = 9000;
 /// A chunk grows to a full segment only if the rate limit still allows this many in a second.
@@ -80,17 +82,20 @@ pub(super) struct PayloadSender<'a> {
     /// What the rate limit has counted ahead of the payload.
     prepaid_bytes: u64,
     link: LinkMeter,
+    /// The runs for which `Codec::Float28` is not tried.
+    skipped_run_count: u32,
 }
 
 impl<'a> PayloadSender<'a> {
     pub fn new(session: &'a Session, limiter: &'a RateLimiter, writer: &'a mut FrameWriter) -> Self {
         writer.set_write_bytes(WRITE_BYTES);
         let chunk_bytes = choose_upload_chunk_bytes(limiter, writer);
-        Self { writer, chunk_bytes, session, limiter, queued_bytes: 0, prepaid_bytes: 0, link: LinkMeter::default() }
+        let (queued_bytes, prepaid_bytes, link, skipped_run_count) = Default::default();
+        Self { writer, chunk_bytes, session, limiter, queued_bytes, prepaid_bytes, link, skipped_run_count }
     }
 
     pub fn choose_compressor<'b>(
-        &self,
+        &mut self,
         compression: UploadCompression,
         accepts_float28: bool,
         encoder: &'b mut UploadEncoder,
@@ -104,8 +109,11 @@ impl<'a> PayloadSender<'a> {
             {
                 Compressor::Smallest(encoder)
             }
-            _ if accepts_float28 => Compressor::Float28,
-            _ => Compressor::None,
+            _ if accepts_float28 && self.skipped_run_count == 0 => Compressor::Float28,
+            _ => {
+                self.skipped_run_count = self.skipped_run_count.saturating_sub(1);
+                Compressor::None
+            }
         }
     }
 
@@ -199,6 +207,7 @@ impl<'a> PayloadSender<'a> {
                 (None, Compressor::Float28) => {
                     packed = PooledBuffer::new(bytes.len());
                     let length = encode_float28(bytes, &mut packed);
+                    self.skipped_run_count = if length.is_some() { 0 } else { SKIPPED_RUN_COUNT };
                     length.map_or(((Codec::Raw, None), bytes), |length| ((Codec::Float28, None), &packed[..length]))
                 }
                 (None, Compressor::None) => ((Codec::Raw, None), bytes),
