@@ -153,3 +153,19 @@ default `--thread-rate` was also fitted, from 850 to 950 MB/s. These are `produc
 | Deltas | 238 s, 2.21 | 253 s, 2.42 | 238 s, 2.27 |
 
 `regions` is 15% too low, at 1.05. A loss of 5% raised it only to 1.06, and `consortium` from 2.63 to 2.94, so the loss stays at 3%.
+
+## Calibration for 0.7.0
+
+The costs follow the profile in [float28.md](float28.md): `--thread-rate` is 1,250 MB/s instead of 700, a served byte costs 0.3 ns instead of 0.7, and a decoded one 0.6 instead of 0.3.
+The CPU's rate includes about 6% for changes that the profile preceded. Blocks without time for decoding have Float28's ratio. The old costs predicted 117 s for a period that took 95 s.
+
+| `production-rate --seed 9127` | Predicted | Measured |
+|---|---|---|
+| 192 MB | 84.8 s | 110.8 s on a contended host; 94.8 s before Float28 |
+| With deltas | 93.0 s | 123.5 s on a contended host |
+| With `--disk-limit 4915MB` | 85.4 s | |
+| 1,875 MB with 48 GB of disk | 824 s | |
+
+The error on an idle host is therefore unknown. The model has no limit on the sites' CPU and no CPU cost for a summary beyond its disk bytes, so it is probably too low, most of all for deltas.
+
+The cause "aggregator memory" is now removed with 16 times the memory. A round at 3.8 times its bound gained under 4% from 4 times, so `plan` named the ingress.

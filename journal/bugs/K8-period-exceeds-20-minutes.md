@@ -26,6 +26,6 @@ They stay, because an admitted round can overflow its disks without them.
 | Twice the site uplinks | 20.2 |
 
 So 20 minutes need about 7 cores, or 40% less CPU time for each byte, and disks that hold the summaries. None of these has run at full size.
-That table predates the hashing of [K16](K16-colliding-checksums.md), with which `plan` predicts 28.4 minutes on 4 cores, 22.0 on 6 and 18.5 on 8.
+That table predates the hashing of [K16](K16-colliding-checksums.md), with which `plan` predicts 28.4 minutes on 4 cores, 22.0 on 6 and 18.5 on 8. With the costs of 0.7.0 it predicts 23.5 minutes on 4 cores.
 
 **Test.** `test_predicted_period_of_the_design_target_is_at_most_20_minutes`, an expected failure.
