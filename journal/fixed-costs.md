@@ -99,9 +99,20 @@ The leader's CPU time follows the sites. The cost of a pair does not stay consta
 The default values of `bench` are noise, which masks most lanes. An earlier run, before the second pass, took 151 s and logged 47 moves of slices, which did not recur.
 
 **Open: 10,000 x 256.** After about a minute, `bench` exited because no coordinator answered as the leader, and aggregators had been marked down 237 times. The machine had 25,000 threads on 32 cores, and the logs were not kept.
-Whether the coordinators were starved or reached a limit of their own is not known. The next step is the same run with the coordinators on cores of their own, and only then separate machines.
+Whether the coordinators were starved or reached a limit of their own is not known. The next step is the same run with the coordinators on cores of their own, and only then separate machines:
+
+```sh
+head -c 4194304 /dev/zero > model.f32
+taskset -c 4-31 shardfold local start DIR --like model.f32 --sites 1-10000 --aggregators 256 --slices 1024 --thread-count 1 --memory-limit 128MB
+for pid in $(cat DIR/nodes/coordinator-*/pid); do taskset -apc 0-3 "$pid"; done
+taskset -c 4-31 shardfold bench --sites 10000 --site-profiles DIR/sites --profile DIR/operator.toml
+```
 
 ## A simulated round that seemed to regress
 
 `plan --sites 128 --update-size 8MB --aggregators 4 --max-ingress 10MB/s --no-compression --uplink 100KB/s` rose from 1.14 to 1.18 times its bound at seed 0 since 0.6.0. That is the seed's noise: over seeds 0 to 39
 the median is 1.19 with 0.6.0 and 1.17 at 7ae2cc3b. In both, nine seeds take 1.45 to 1.93. The one of them that was examined resent 10% over its slow uplinks, and the cause of that is open.
+
+**Open.** For `--sites 32 --update-size 200MB --aggregators 2 --max-ingress 200MB/s --uplink 50MB/s --round-trip 300ms --spool-limit 0`, `plan` names the memory as the bottleneck at most seeds, and the ingress at others:
+1 of 6 at 7ae2cc3b, 2 of 6 in a later build, and none after that. The round takes 60 to 63 s at all of them, and about 30 s with 4 GB, so the memory is right. The simulation with 16 times the blocks
+apparently gains nothing at some seeds. `tests/test_plan.py` checks seed 0, so any change of the fold can fail it.

@@ -8,6 +8,8 @@ use shardfold_simulator::{Statistics, restores, run_seed};
 const SEED_COUNT: u64 = 2000;
 /// These first seeds have no extended faults.
 const BASIC_SEED_COUNT: u64 = 500;
+/// Further seeds with extended faults. Only about one in 40 of those drops a slow site.
+const EXTENDED_SEEDS: Range<u64> = 4500..5000;
 const TRAINING_SEEDS: Range<u64> = 2400..2800;
 const RESTORE_SEED_COUNT: u64 = 1000;
 
@@ -15,7 +17,8 @@ const RESTORE_SEED_COUNT: u64 = 1000;
 fn keep_promises_and_recover_under_random_faults() {
     let run_or_panic = |seed| run_seed(seed).unwrap_or_else(|violation| panic!("{violation}"));
     let run_seeds = |seeds: Range<u64>| seeds.into_par_iter().map(run_or_panic).sum::<Statistics>();
-    let (basic, other) = (run_seeds(0..BASIC_SEED_COUNT), run_seeds(BASIC_SEED_COUNT..SEED_COUNT));
+    let basic = run_seeds(0..BASIC_SEED_COUNT);
+    let other: Statistics = [BASIC_SEED_COUNT..SEED_COUNT, EXTENDED_SEEDS].into_iter().map(run_seeds).sum();
     let path_counts = [
         basic.leader_change_count,
         basic.commit_count,
