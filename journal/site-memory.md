@@ -60,7 +60,24 @@ together with their cluster, and the others ran beside them on 12.
 - On a loaded machine, a build without LTO spent 17% of a site's time decoding compressed downloads, and about 35% in copies, 13 points of them in the kernel. Transfers alone cost
   about 2 CPU-seconds per GB [without a reference](site-cpu.md#a-faster-codec-fewer-copies-and-a-thread-for-each-site), so 3 needs fewer passes in them too.
 
-The next step is a profile of the first row over ten rounds, with and without `--no-compression`.
+### Where the CPU time goes
+
+Single runs of three rounds at 646b738a, with 4 GB on a Xeon whose load average was 24 to 70. Copying the model took 0.16 s.
+
+| | Copies in memory | CPU-seconds per GB | `submit`, s | Wait and load, s |
+|---|---|---|---|---|
+| Staleness 0 | 0.03 | 5.7 | 2.7 | 13.6, with the whole round |
+| The same with `--no-compression` | 0.03 | 5.4 | 2.4 | 15.3 |
+| Staleness 2, with 20 s of training, so that no load waits for a round | 1.03 | 7.8 | 0.19 | 0.37 |
+
+The pause is therefore 3.4 copies, and the earlier 4 to 8 s were waits for a round. A profile of 500 MB at staleness 2, without LTO, had no single cause. Of 11.4 CPU-seconds per GB:
+
+| Threads | Total | Largest parts |
+|---|---|---|
+| The loop's passes: load, delta, save and the next start | 4.0 | Copies in memory 1.3, reads of the page cache 0.9, arithmetic 0.4, new pages 0.3 |
+| Transfers | 6.3 | Decoding 1.1, copies in memory 0.9, copies out of the kernel 0.6, BLAKE3 0.5 |
+
+The rise over 0.6.0 is probably the price of the files, since each read or write of one is a further copy. Computing in place, without the chunk's buffer, would save an estimated 0.7, and was not built.
 
 ## Many small tensors
 
