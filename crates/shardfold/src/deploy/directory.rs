@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use rayon::ThreadPoolBuilder;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use shardfold_aggregator::choose_thread_count;
 use shardfold_config::{
@@ -28,6 +30,8 @@ const AUTHORITY_FILE_NAME: &str = "authority.toml";
 const OPERATOR_FILE_NAME: &str = "operator.toml";
 const NODES_DIRECTORY_NAME: &str = "nodes";
 const SITES_DIRECTORY_NAME: &str = "sites";
+/// Each profile waits for two syncs, and a file system serves concurrent ones with one commit of its journal.
+const PROFILE_WRITER_COUNT: usize = 32;
 
 /// All that one node's configuration file is made from.
 #[derive(Clone)]
@@ -143,9 +147,15 @@ impl ClusterDirectory {
         };
         write_profile(Identity::FIRST_OPERATOR, self.get_operator_profile_path())?;
         create_private_directory(&self.path.join(SITES_DIRECTORY_NAME))?;
-        for &site in &genesis.sites {
-            write_profile(Identity::Site { site, generation: 0 }, self.get_site_profile_path(site))?;
-        }
+        let write_site_profile =
+            |&site| write_profile(Identity::Site { site, generation: 0 }, self.get_site_profile_path(site));
+        ThreadPoolBuilder::new()
+            .num_threads(genesis.sites.len().clamp(1, PROFILE_WRITER_COUNT))
+            .build()
+            .map_err(|error| {
+                Error::new(ErrorCode::Overloaded, format!("cannot start the threads that write profiles: {error}"))
+            })?
+            .install(|| genesis.sites.par_iter().try_for_each(write_site_profile))?;
         for plan in plans {
             self.write_node(&authority, 0, plan, &genesis.nodes)?;
             if plan.spec.role == NodeRole::Coordinator {
