@@ -284,6 +284,7 @@ def test_rounds_are_listed_without_most_aggregators_and_without_a_leader(cluster
     round_number, leader, followers = cluster.open_round(), cluster.get_leader(), list_followers(cluster)
     cluster.kill_nodes(*cluster.list_nodes("aggregator")[1:])
     cluster.run_command("round", "abort", round_number, leader_timeout="6s").expect_error(5, "unconfirmed")
+    assert "hands over" not in (cluster.directory / "nodes" / leader / "log").read_text()
     for node in [leader, *followers]:
         page.goto(get_monitor_url(cluster, node))
         expect(page.locator("#history td:nth-child(2)")).to_have_text(["aborted", "committed"])

@@ -4,6 +4,7 @@
 //! coming back after its redirects. It then asks for the leadership, and the leader hands it over if no site has
 //! reached it in that time. One site therefore cannot depose a leader that serves others.
 
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -28,6 +29,9 @@ const MIN_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(1);
 const ARRIVAL_ROUND_TRIP_COUNT: u32 = 4;
 /// A client can inflate its round trip.
 const MAX_ARRIVAL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A request that outlasts its poll time counts as a contact once in each such interval.
+const HELD_CONTACT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The identities that dial public addresses.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -112,6 +116,16 @@ impl ClientTraffic {
         match kind {
             ClientKind::Site => self.contacts.lock().site_at = Instant::now(),
             ClientKind::Operator => self.contacts.lock().operator_at = Instant::now(),
+        }
+    }
+
+    /// Runs beside a request until it is dropped. A client whose reply is held asks the followers who leads, and their
+    /// redirects must not count as evidence that it cannot reach this coordinator.
+    pub async fn record_held_contacts(&self, kind: ClientKind, poll_time: Duration) -> Infallible {
+        sleep(poll_time).await;
+        loop {
+            sleep(HELD_CONTACT_INTERVAL).await;
+            self.record_contact(kind);
         }
     }
 

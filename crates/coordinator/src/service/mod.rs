@@ -17,6 +17,7 @@ mod server;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use connections::ConnectionTable;
 pub use connections::compute_site_connection_limit;
@@ -335,7 +336,18 @@ impl Service {
             Request::Relay { leader, request } => {
                 Box::pin(self.relay_request(identity, leader, request, attempt, relay_client)).await
             }
-            _ => self.handle_and_store(identity, request, attempt, poll_ms).await,
+            _ => {
+                let record_contacts = async {
+                    let Some(kind) = kind else { return std::future::pending().await };
+                    let raft_node = self.get_raft_node();
+                    raft_node.client_traffic.record_held_contacts(kind, Duration::from_millis(poll_ms)).await
+                };
+                tokio::select! {
+                    biased;
+                    response = self.handle_and_store(identity, request, attempt, poll_ms) => response,
+                    never = record_contacts => match never {},
+                }
+            }
         };
         if let Some(kind) = kind
             && (matches!(response, Response::NotLeader(Some(_))) || matches!(request, Request::Relay { .. }))
