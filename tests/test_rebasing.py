@@ -53,7 +53,7 @@ def upload_later_passes(cluster, workload, min_cohort=None, **options):
     for submit in offering.values():
         submit.kill()
     submits = workload.start_submits(cluster, round_number, offering)
-    # The aggregators' count alone also has the first pass's spooled updates, which can stand in for later sites.
+    # The aggregators' count below also has the spooled updates of the first pass.
     for site in range(PASS_SIZE + 1, SITE_COUNT + 1):
         submits[site].wait_for_bytes_sent(workload.update_bytes)
     wait_until(
