@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardfold_client::RangeSource;
+use shardfold_codec::decode_block;
 use shardfold_config::Profile;
 use shardfold_core::chain::Offer;
 use shardfold_core::digest::{Digest, SliceChecksum};
@@ -321,10 +322,15 @@ impl MockCluster {
                             return Ok(());
                         }
                     }
-                    UploadReply::Pong
-                    | UploadReply::ContentHashes(_)
-                    | UploadReply::Lanes { .. }
-                    | UploadReply::EncodedBlock { .. } => {}
+                    UploadReply::EncodedBlock { slice, block, codec, length, .. } => {
+                        let range = self.geometry.get_input_range(self.geometry.get_block_lanes(slice, block));
+                        let mut encoded = vec![0; length as usize];
+                        reader.read_payload(&mut encoded).await?;
+                        bytes.resize(get_length(&range), 0);
+                        decode_block(codec, &encoded, None, &mut bytes)?;
+                        checksum.add(SliceChecksum::from_block(block, &bytes));
+                    }
+                    UploadReply::Pong | UploadReply::ContentHashes(_) | UploadReply::Lanes { .. } => {}
                 }
             }
         };
