@@ -95,3 +95,5 @@ A third harness, with its own NumPy reference, found no wrong result, lost round
 - **Upgrades.** Clusters of 76 rounds that 0.1.0 and 0.2.0 had stored opened whole.
 - **Memory.** The sampled peak was 85% of a 64 MB cap, with inbound socket buffers and dirty pages.
 - **Not checked:** production sizes, partitions, long round trips, full disks, clock steps, caches, archives, restores, staleness and the Python client.
+
+At 3eed79ac, 14 more histories had 265 committed rounds, 3,209 submits and 168 faults, and no violation. With 1,800 sites, memory with socket buffers peaked at 163 of 256 MB.

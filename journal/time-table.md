@@ -110,3 +110,19 @@ The command and the length are the same, again in three runs that alternated wit
 
 The last site to send is again the highest ID. The idle start of about 13 s and the CPU remain. Narrow rounds gained little before [their kernels changed](narrow-costs.md): with BF16 results,
 two runs each took 15.1 minutes in `bf16`, 15.7 in `mxfp8` and 13.9 in `mxfp4`, against 18.2 for float32 deltas.
+
+## With 28-bit uploads and narrow blocks in the pool, at 2c8de04f
+
+The same command, in three runs that alternated with 0.6.0. The host was contended: the virtual CPUs waited 32 to 133 s in 0.6.0's runs of 140 s, and 216 to 603 s in the runs of 390 s that had all four formats.
+
+| | 0.6.0 | Float32 | `bf16` | `mxfp8` | `mxfp4` |
+|---|---|---|---|---|---|
+| Period, s | 122.4, 126.0, 130.9 | 113.6, 100.3, 107.7 | 85.0, 76.7, 83.8 | 69.5, 71.0, 68.7 | 64.4, 64.5, 59.8 |
+| The limit, s | 61.5 | 61.5 | 30.7 | 30.1 | 29.8 |
+| Aggregator; site CPU-seconds for each accepted GB | 2.12; 4.04 | 1.85; 3.89 | 1.40; 3.26 | 1.18; 2.46 | 1.10; 2.07 |
+| Third run: seconds until 50%, 90%, 99% and all have downloaded | | 28, 48, 52, 52 | | 15, 27, 29, 31 | |
+| Offered | | 31, 52, 56, 57 | | 18, 30, 33, 37 | |
+| Sent their first byte | | 42, 83, 95, 95 | | 22, 42, 42, 42 | |
+| Been accepted | | 90, 104, 108, 108 | | 62, 66, 67, 67 | |
+
+Float32 takes 0.85 of 0.6.0's period, where a9f31c5 took 0.82 on a quieter host. So [the 28-bit codec](float28.md) shows no gain in the period, and a loss is not excluded.
