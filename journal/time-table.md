@@ -125,4 +125,5 @@ The same command, in three runs that alternated with 0.6.0. The host was contend
 | Sent their first byte | | 42, 83, 95, 95 | | 22, 42, 42, 42 | |
 | Been accepted | | 90, 104, 108, 108 | | 62, 66, 67, 67 | |
 
-Float32 takes 0.85 of 0.6.0's period, where a9f31c5 took 0.82 on a quieter host. So [the 28-bit codec](float28.md) shows no gain in the period, and a loss is not excluded.
+Float32 takes 0.85 of 0.6.0's period, where a9f31c5 took 0.82 on a quieter host. Three more alternating runs on a quiet host compared 7ae2cc3b with a6eb5dc3, which has
+[the 28-bit codec](float28.md) and cheaper block tags: 105.1 (contended), 96.8 and 95.8 s against 94.2, 93.7 and 94.3 s. Together they gain 2% of the period and 12% of the sites' CPU time, and none of the aggregators'.

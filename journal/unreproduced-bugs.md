@@ -11,3 +11,10 @@ Unless stated, the runs used a build between 0.3.0 and 0.4.0 with the fixes of H
 | K10 | [A healthy site was dropped as silent](bugs/K10-healthy-site-dropped-as-silent.md) | 34 rounds, which that file lists | No site was dropped as silent |
 
 K14 and K29 had no script either. Both were reproduced, and have tests.
+
+## Two tests that failed once in CI
+
+Both failed at 6ffe1bf7 on a full CPU, and passed in the two CI runs before. No node logged a warning. Neither has been investigated or changed.
+
+- `test_cache_serves_cold_rounds_with_frozen_tensors`: 6,000 of 881,446 bytes did not come from the cache.
+- `test_both_copies_of_each_slice_are_correct[aggregator-forward=328*off->return]`: no aggregator had staged any bytes, so the test stopped before it compared the copies.
