@@ -195,7 +195,7 @@ class Cluster:
 
     def get_pid(self, node: str) -> int | None:
         """Returns the process ID of `node`, or None if it is not running."""
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError, ValueError):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError, psutil.NoSuchProcess, ValueError):
             pid = int(self._get_pid_path(node).read_text())
             # An exiting process can still hold its port and its data directory.
             if self._is_node_process(node, pid) or _is_exiting(pid):
@@ -221,10 +221,13 @@ class Cluster:
 
     def kill_nodes(self, *nodes: str) -> None:
         """Sends SIGKILL and waits until the processes have released their files and ports."""
-        pids = [pid for node in nodes if (pid := self.get_pid(node))]
+        processes = []
+        for pid in filter(None, map(self.get_pid, nodes)):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                processes.append(psutil.Process(pid))
         for node in nodes:
             self.signal_node(node, signal.SIGKILL)
-        wait_until(lambda: all(map(_has_exited, pids)), f"exit of {nodes}")
+        wait_until(lambda: all(map(_has_exited, processes)), f"exit of {nodes}")
 
     def start_nodes(self, *nodes: str, failpoints: str | None = None) -> None:
         """Starts those of `nodes` that are not running, all at once, and waits until they are ready."""
@@ -258,12 +261,14 @@ class Cluster:
 
 def _is_exiting(pid: int) -> bool:
     flags = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[6])
-    return bool(flags & PF_EXITING) and not _has_exited(pid)
+    return bool(flags & PF_EXITING) and not _has_exited(psutil.Process(pid))
 
 
-def _has_exited(pid: int) -> bool:
+def _has_exited(process: psutil.Process) -> bool:
+    """`is_running` compares the start time, so it is false once another process or thread has the ID."""
     try:
-        process = psutil.Process(pid)
-        return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
+        return not process.is_running() or (
+            process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
+        )
     except psutil.NoSuchProcess:
         return True
