@@ -352,7 +352,8 @@ def test_drain_names_the_skipped_aggregators_as_its_reason_to_wait(cluster):
 
 
 def test_rollback_that_a_lost_commit_replaces_is_reported_as_aborted(start_cluster, workload):
-    cluster = start_cluster(workload.model_path, workload.sites, aggregators=4, slices=16)
+    """With third copies, the two stale aggregators would have every slice of the target."""
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=4, slices=16, copies=2)
     target = workload.run_round(cluster)
     cluster.wait_until_healthy()
     period = LostPeriod(cluster)
