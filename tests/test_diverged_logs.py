@@ -6,6 +6,7 @@ import signal
 import pytest
 from safetensors.numpy import load_file
 
+from tests.faults.stored_sums import list_copies
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_UNAVAILABLE, EXIT_USAGE, wait_until
 from tests.support.recovery import (
     LostPeriod,
@@ -198,16 +199,22 @@ def test_sums_of_a_round_with_an_unknown_outcome_stay_while_aggregators_are_skip
         workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
         cluster.kill_nodes(*cluster.list_nodes())
 
-    def count_sums():
-        return sum(len(list(cluster.get_data_directory(node).rglob("*-[fF]inal-*"))) for node in stale_nodes)
+    def collect_copies(number):
+        """Omits work/, where a kill can leave an unfinished third copy that the next start deletes."""
+        copies = (copy for copy in list_copies(cluster, number) if copy["node"] in stale_nodes)
+        return {(copy["node"], copy["slice"], copy["digest"]) for copy in copies}
 
-    expected_count = count_sums()
+    expected_copies = collect_copies(round_number)
+    assert expected_copies
     restore_coordinators(cluster, snapshots)
     cluster.spawn_nodes(stale_nodes)
     wait_for_silent_aggregators(cluster, current_nodes)
     cluster.run_command("recover", "--skip-silent").expect_success()
-    cluster.run_command("round", "delete", workload.run_round(cluster)).expect_success()
-    assert wait_until(count_sums, "deletion", lambda count: count <= expected_count) == expected_count > 0
+    later = workload.run_round(cluster)
+    assert collect_copies(later)
+    cluster.run_command("round", "delete", later).expect_success()
+    wait_until(lambda: not collect_copies(later), "deletion of the later round")
+    assert collect_copies(round_number) == expected_copies
     if skipped == "returned":
         cluster.spawn_nodes(current_nodes)
         recover_after_all_reports(cluster)
@@ -215,7 +222,7 @@ def test_sums_of_a_round_with_an_unknown_outcome_stay_while_aggregators_are_skip
     else:
         for node in current_nodes:
             cluster.run_command("node", "remove", node, "--force").expect_success()
-        wait_until(lambda: count_sums() == 0, "deletion of the unknown round")
+        wait_until(lambda: not collect_copies(round_number), "deletion of the unknown round")
     cluster.wait_until_healthy()
 
 

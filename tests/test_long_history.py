@@ -10,7 +10,7 @@ import pytest
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY, wait_until
 from tests.support.disk_errors import DiskErrors
 from tests.support.disks import flip_bit
-from tests.support.resources import get_resident_bytes
+from tests.support.resources import find_paths, get_resident_bytes
 from tests.support.workload import Workload
 
 # With this many slices, at most 4 kept rounds are hot.
@@ -34,7 +34,7 @@ def run_rounds(cluster, workload, round_numbers):
 
 
 def list_cold_files(cluster, round_number, slice_index="*"):
-    return sorted(cluster.directory.glob(f"nodes/*/data/cold/*/{round_number}/{slice_index}-*"))
+    return sorted(find_paths(cluster.directory, f"nodes/*/data/cold/*/{round_number}/{slice_index}-*"))
 
 
 def wait_for_cold_copies(cluster, round_number, copy_count):
@@ -249,7 +249,7 @@ def test_refused_deletions_are_repeated(cluster):
     errors, log_path = DiskErrors(cluster, "aggregator-0"), directory.with_name("log")
 
     def list_deleted_files():
-        return [*directory.glob("cold/*/1/*"), *directory.glob(f"sums/round-{ROUND_COUNT - 1}-*")]
+        return find_paths(directory, "cold/*/1/*") + find_paths(directory, f"sums/round-{ROUND_COUNT - 1}-*")
 
     wait_for_cold_copies(cluster, 1, 2)
     errors.fail_deletions(directory, errno.EPERM)

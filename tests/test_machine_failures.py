@@ -272,6 +272,7 @@ def test_corruption_is_repaired_without_a_reader(create_cluster, workload, trigg
 def test_reader_gets_an_error_when_every_copy_is_corrupt(create_cluster, workload):
     cluster = create_cluster()
     round_number = workload.run_round(cluster)
+    cluster.wait_for_third_copies()
     for node in cluster.list_nodes("aggregator"):
         flip_bits(cluster.get_data_directory(node), random.Random(1))
     output_path = cluster.get_output_path()

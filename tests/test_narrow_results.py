@@ -170,7 +170,7 @@ def test_both_results_survive_lost_nodes_and_damaged_files(start_cluster, tmp_pa
     federation.check_round(round_number, submits)
     cluster.start_nodes(*cluster.list_nodes())
     cluster.wait_until_healthy()
-    paths = list(cluster.get_data_directory("aggregator-0").rglob("*unrounded*"))
+    paths = list(cluster.get_data_directory("aggregator-0").glob("sums/*unrounded*"))
     assert paths
     for path in paths:
         flip_bit(path, path.stat().st_size // 4)

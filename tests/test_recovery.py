@@ -58,7 +58,8 @@ def test_restored_coordinators_wait_for_the_operator_and_lose_nothing(
     wait_until(lambda: list(cluster.directory.glob("nodes/*/data/sums/*round-6-*")), "a sum of round 6")
     if aggregators == "restarted":
         cluster.kill_nodes(*cluster.list_nodes())
-    results = [path for path in list_results(cluster) if "round-6-" not in path.name]
+    # The files of the deleted round 2 and the speculative sums of round 6 may still be deleted.
+    results = [path for path in list_results(cluster) if not path.name.startswith(("round-2-", "round-6-"))]
     restore_coordinators(cluster, snapshots)
     cluster.start_nodes(*cluster.list_nodes("aggregator"))
 

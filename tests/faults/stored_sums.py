@@ -9,7 +9,7 @@ from collections.abc import Container, Iterable
 from pathlib import Path
 
 from tests.support.cluster import Cluster
-from tests.support.resources import list_descriptors, list_files
+from tests.support.resources import find_paths, list_descriptors, list_files
 
 # A sum's file starts with a magic number, a format version and the length of the JSON header that follows.
 _PREAMBLE = struct.Struct("<8sII")
@@ -27,8 +27,10 @@ def list_copies(cluster: Cluster, round_number: int) -> list[dict]:
     """Returns the `node`, `slice`, `byte_count` and SHA-256 `digest` of each stored slice of a result."""
     copies = []
     for node in cluster.list_nodes("aggregator"):
+        directory = cluster.get_data_directory(node)
+        # In this order, a file that moves to cold/ meanwhile is found at least once.
         patterns = [f"sums/round-{round_number}-slice-*-final-*", f"cold/*/{round_number}/*-Final-*"]
-        for path in (path for pattern in patterns for path in cluster.get_data_directory(node).glob(pattern)):
+        for path in (path for pattern in patterns for path in find_paths(directory, pattern)):
             # A file that is being deleted, or whose header has a flipped bit, is no copy.
             with contextlib.suppress(FileNotFoundError, KeyError, ValueError):
                 copies.append({"node": node, **_read_copy(path)})

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import glob
 import os
 import time
 from dataclasses import dataclass
@@ -70,6 +71,11 @@ def list_files(directory: Path) -> dict[Path, int]:
             with contextlib.suppress(FileNotFoundError):
                 sizes[Path(parent, name)] = os.stat(Path(parent, name)).st_size
     return sizes
+
+
+def find_paths(directory: Path, pattern: str) -> list[Path]:
+    """Like `Path.glob`, which raises `FileNotFoundError` if a subdirectory is deleted during the search."""
+    return [directory / path for path in glob.iglob(pattern, root_dir=directory)]
 
 
 def get_dirty_bytes(directory: Path) -> int:
