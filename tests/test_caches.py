@@ -93,12 +93,15 @@ def test_cache_serves_cold_rounds_with_frozen_tensors(start_cluster, tmp_path):
     trained = np.arange(600_000, dtype=np.float32)
     save_file({"frozen": frozen, "trained": trained}, path)
     # With this many slices, at most 4 rounds stay hot.
-    cluster = start_cluster(path, [1], aggregators=2, coordinators=1, keep_rounds=10)
+    cluster = start_cluster(path, [1], isolated=True, aggregators=2, coordinators=1, keep_rounds=10)
     cluster.run_command("model", "publish", path, freeze="frozen", slices=400).expect_success()
     for round_number in range(2, 7):
         save_file({"trained": trained + round_number}, path)
         cluster.run_round({1: path}, min_sites=1)
     wait_until(lambda: list(cluster.directory.glob("nodes/*/data/cold/0/2")), "eviction of round 2")
+    # After 5 s, a download would otherwise read one block from the aggregators to measure their rate.
+    for node in cluster.list_nodes("aggregator"):
+        cluster.network.cut_link("site-1", cluster.get_listen_ports(node))
     with contextlib.closing(Cache(cluster).start_process()) as cache:
         fetched = cluster.run_command("fetch", path, site=1, round=2, cache=cache.url).expect_success()
     assert fetched["cache_bytes"] == fetched["wire_bytes"] > 0
