@@ -12,9 +12,24 @@ Unless stated, the runs used a build between 0.3.0 and 0.4.0 with the fixes of H
 
 K14 and K29 had no script either. Both were reproduced, and have tests.
 
-## Two tests that failed once in CI
+## Three tests that failed once in CI
 
-Both failed at 6ffe1bf7 on a full CPU, and passed in the two CI runs before. No node logged a warning. Neither has been investigated or changed.
+All three failed on a full CPU before 0.7.0, and their logs are gone. Each symptom was reproduced on four cores over loopback, and each was an error of the test.
 
-- `test_cache_serves_cold_rounds_with_frozen_tensors`: 6,000 of 881,446 bytes did not come from the cache.
-- `test_both_copies_of_each_slice_are_correct[aggregator-forward=328*off->return]`: no aggregator had staged any bytes, so the test stopped before it compared the copies.
+| Symptom | Cause | Reproduction | Change, and its result |
+|---|---|---|---|
+| `test_sums_of_a_round_with_an_unknown_outcome_stay_while_aggregators_are_skipped`: 49 of 50 files remained | It counted `work/` too. The kill left an unfinished third copy there, which the next start deletes | None in 166 ordinary runs. With the stop timed into the third copies, 34 of 40 runs lost exactly their files in `work/`, four of them 1 of 50. No run lost a sealed file | It compares the holder, slice and digest of the sealed copies. 12 of 12 timed runs pass, 8 of them with files in `work/` |
+| `test_cache_serves_cold_rounds_with_frozen_tensors`: 6,000 bytes bypassed the cache | After 5 s, a download [samples the aggregators' rate](../docs/caches.md#which-source-a-download-uses) with one block, here a slice of 6,000 bytes | None in 30 downloads under 5 s. Beside busy loops, all 4 downloads of 7 to 20 s bypassed the cache, two of them with 6,000 bytes. The cache answered every request with 200 | The site cannot reach the aggregators. 4 downloads of 9 to 16 s came wholly from the cache |
+| `test_both_copies_of_each_slice_are_correct[aggregator-forward=328*off->return]`: nothing was staged | The failpoint counted the blocks of a whole process. A speculative pass used them up before the last site offered, and its stream was discarded | 1 of 15 runs, six at a time | `return(BYTES)` ends each stream, so the later rounds continue streams too. 15 of 15 runs, twelve at a time, staged at least 14 MB |
+
+A wrong guess for the first was that the count raced with the round's move to `cold/`. The move had always ended before, and a count during it was too high, never too low.
+
+**The same kinds elsewhere.**
+
+- `test_order_continues_a_stream_that_ended_early` and `test_staged_bytes_that_fail_the_digest_are_copied_again` also counted blocks for a process. With one site
+  1.5 s late, the latter's condition failed in 6 of 6 runs. It now has one site, and so no speculation.
+- Three tests listed or damaged files that a third copy or a deletion could still be changing. None is known to have failed.
+- `Path.glob` of Python 3.11 raises if a directory is deleted during the search. The listings that wait for a deletion in `cold/` use `find_paths`.
+
+**Left.** Other cache tests also expect no sample, but download three slices, and need a stall of 5 s for one. The tests that expect staged bytes fail if all their streams
+wait over 250 ms for the replica. No stream did in 48 rounds, twelve at a time.

@@ -13,12 +13,13 @@ from tests.support.workload import Workload
 
 AGGREGATORS = [f"aggregator-{index}" for index in range(3)]
 CHUNK_BYTES = 1 << 20
+ELEMENT_COUNT = 4_500_007
 
 
 @pytest.fixture
 def workload(tmp_path: Path) -> Workload:
     """Each of three slices has 6 MB, which is enough to be forwarded, and ends within a page."""
-    return Workload(tmp_path / "updates", range(1, 5), element_count=4_500_007)
+    return Workload(tmp_path / "updates", range(1, 5), ELEMENT_COUNT)
 
 
 @pytest.fixture
@@ -66,16 +67,17 @@ def test_copies_arrive_before_their_orders(cluster, workload, pass_size):
 
 
 def test_order_continues_a_stream_that_ended_early(cluster, workload):
-    # A block has 16 KiB, so each stream ends after 2.5 chunks.
-    restart_aggregators(cluster, "aggregator-forward=160*off->return")
+    restart_aggregators(cluster, f"aggregator-forward=return({5 * CHUNK_BYTES // 2})")
     round_number = workload.run_round(cluster)
     assert sum_metric(cluster, "staged_bytes") in {count * 2 * CHUNK_BYTES for count in (1, 2, 3)}
     check_replicas(cluster, workload, round_number)
 
 
-def test_staged_bytes_that_fail_the_digest_are_copied_again(cluster, workload):
+def test_staged_bytes_that_fail_the_digest_are_copied_again(cluster, tmp_path):
+    # A round of one site has no speculative pass, whose discarded stream would get the one corrupt chunk.
+    workload = Workload(tmp_path / "single-site", [1], ELEMENT_COUNT)
     restart_aggregators(cluster, "aggregator-corrupt-copy=1*return")
-    round_number = workload.run_round(cluster)
+    round_number = workload.run_round(cluster, min_sites=1)
     assert sum_metric(cluster, "staged_bytes") == 0
     check_replicas(cluster, workload, round_number)
 

@@ -27,7 +27,7 @@ def generate_large_model(seed):
 
 @pytest.mark.parametrize(
     "failpoints",
-    ["aggregator-forward=off", "aggregator-forward=328*off->return", "tls-record-limit=return(256)"],
+    ["aggregator-forward=off", "aggregator-forward=return(2600000)", "tls-record-limit=return(256)"],
 )
 def test_both_copies_of_each_slice_are_correct(start_cluster, tmp_path, monkeypatch, failpoints):
     monkeypatch.setenv("FAILPOINTS", failpoints)

@@ -59,7 +59,8 @@ struct ReplicaStream {
     forwarding: Arc<Forwarding>,
     replica: Replica,
     key: SumKey,
-    unsent_bytes: u64,
+    byte_count: u64,
+    sent_bytes: u64,
     /// `None` until the first write.
     connection: Option<ReplicaConnection>,
 }
@@ -119,7 +120,7 @@ impl Forwarding {
         let create_forwarder = || {
             let replica = self.replicas.lock().iter().find(|replica| replica.slice == key.slice)?.clone();
             let stream =
-                ReplicaStream { forwarding: self.clone(), replica, key, unsent_bytes: byte_count, connection: None };
+                ReplicaStream { forwarding: self.clone(), replica, key, byte_count, sent_bytes: 0, connection: None };
             Some(Forwarder { stream, wait_budget: WaitBudget::new(Instant::now()) })
         };
         let forwarder = Mutex::new(is_forwarded.then(create_forwarder).flatten());
@@ -166,7 +167,8 @@ impl TaskWriter {
             }
         };
         forwarder.wait_budget.record_completion(deadline, Instant::now());
-        let ReplicaStream { key, unsent_bytes, .. } = forwarder.stream;
+        let ReplicaStream { key, byte_count, sent_bytes, .. } = forwarder.stream;
+        let unsent_bytes = byte_count - sent_bytes;
         if let Err(error) = &forwarded {
             tracing::debug!(?key, unsent_bytes, %error, "cannot forward a sum");
         }
@@ -186,14 +188,24 @@ impl ReplicaStream {
             slot => slot.insert(self.forwarding.connect_to_replica(&self.replica, self.key).await?),
         };
         for block in blocks {
-            fail::fail_point!("aggregator-forward", |_| Err(io::Error::other("failpoint aggregator-forward")));
+            if self.sent_bytes >= get_injected_stream_limit() {
+                return Err(io::Error::other("failpoint aggregator-forward"));
+            }
             let length = block.get_bytes().len();
             self.forwarding.egress.acquire_bytes(length).await;
             connection.sender.send_content(block.get_bytes()).await?;
-            self.unsent_bytes -= length as u64;
+            self.sent_bytes += length as u64;
         }
         Ok(())
     }
+}
+
+/// With the failpoint's `return(BYTES)`, each stream ends after that many bytes.
+fn get_injected_stream_limit() -> u64 {
+    fail::fail_point!("aggregator-forward", |limit: Option<String>| limit
+        .and_then(|text| text.parse().ok())
+        .unwrap_or(0));
+    u64::MAX
 }
 
 impl ReplicaConnection {
