@@ -50,8 +50,8 @@ It does so only where the module is too narrow, which was an error before. Using
 
 ## Failures
 
-- FSDP1 matched the reference without a restart. After one, the next round was off by 0.008 where the tolerance is 0.00002, with exit code 0. The cause was not isolated: it may
-  be the Trainer's load of the optimizer on CPUs. Transformers has deprecated FSDP1, so the callback refuses it.
+- FSDP1 matched the reference without a restart. After one, the next round was off by 0.008 where the tolerance is 0.00002, with exit code 0. [The cause](bugs/N670-fsdp1-optimizer-state.md) is in PyTorch.
+  Transformers has deprecated FSDP1, so the callback refuses it.
 - Accelerate turns FSDP and DeepSpeed off on CPUs, so the tests patch its choice of the distributed type. A first patch was incomplete, and looked like a bug in the Trainer's save.
 - The first reference used GPT-2, whose loss the Trainer divides by the unshifted label count. The tests use Llama.
 

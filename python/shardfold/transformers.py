@@ -64,7 +64,8 @@ def check_trainer_options(trainer: Trainer) -> None:
         (
             trainer.is_fsdp_enabled and not trainer.accelerator.is_fsdp2,
             "FSDP1",
-            "a restart does not resume it exactly, so set version=2 in fsdp_config",
+            "on CPUs PyTorch saves a wrong optimizer state for it, and on GPUs it is untested, so set "
+            "version=2 in fsdp_config",
         ),
     ]:
         if is_used:
@@ -116,6 +117,8 @@ class ShardfoldCallback(TrainerCallback):
         local_steps: int,
         weight: int | None = None,
         state_directory: FilePath | None = None,
+        # False saves a pause in each round, and the checkpoints' disk space. It is on because a restart
+        # otherwise repeats batches: turn it off if the site can accept that. See journal/trainer.md.
         save_checkpoints: bool = True,
         model: SiteModel | None = None,
         **loop_options: Any,

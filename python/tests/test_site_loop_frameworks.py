@@ -169,6 +169,45 @@ def test_full_state_dict_of_fsdp_is_refused_and_its_module_trains(cluster, opera
     wait_for_results(start_ranks(2, train_with_full_state_dict, operator, cluster.connect_site(1), version))
 
 
+def train_fsdp1_with_restarts(operator, client, directory, use_orig_params):
+    def run_step(layer, optimizer):
+        optimizer.zero_grad()
+        layer(torch.ones(1, 8)).square().sum().backward()
+        optimizer.step()
+
+    def restart_and_train():
+        layer = FullyShardedDataParallel(
+            build_layer(9), device_id=torch.device("cpu"), use_orig_params=use_orig_params
+        )
+        optimizer = torch.optim.Adam(layer.parameters(), LEARNING_RATE)
+        if checkpoint := shardfold.find_checkpoint(directory, group=group):
+            optimizer.load_state_dict(torch.load(checkpoint / file_name))
+        with shardfold.SiteLoop(client, layer, state_directory=directory, group=group) as loop:
+            next(iter(loop))
+            run_step(layer, optimizer)
+            loop.submit(save_checkpoint=lambda path: torch.save(optimizer.state_dict(), path / file_name))
+
+    group, file_name = distributed.group.WORLD, f"optimizer-{distributed.get_rank()}.pt"
+    expected = build_layer(0)
+    expected_optimizer = torch.optim.Adam(expected.parameters(), LEARNING_RATE)
+    if distributed.get_rank() == 0:
+        operator.publish(expected.state_dict(), new_layout=True)
+    for seed in (1, 2, 3):
+        expected.load_state_dict(build_layer(seed).state_dict())
+        result = run_round(operator, expected.state_dict(), restart_and_train)
+        run_step(expected, expected_optimizer)
+        torch.testing.assert_close(result, dict(expected.state_dict()))
+        distributed.barrier()
+
+
+@pytest.mark.parametrize("use_orig_params", [False, True])
+def test_restarted_fsdp1_site_trains_like_one_plain_process(
+    cluster, operator, start_ranks, tmp_path, use_orig_params
+):
+    arguments = operator, cluster.connect_site(1), tmp_path / "state", use_orig_params
+    wait_for_results(start_ranks(2, train_fsdp1_with_restarts, *arguments))
+
+
 def train_sharded_adapter(operator, client):
     import peft
 
