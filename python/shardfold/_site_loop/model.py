@@ -31,19 +31,21 @@ def is_torch_tensor(tensor: Any) -> bool:
     return is_instance(tensor, "torch", "Tensor")
 
 
+def build_spec(name: str, dtype: str, shape: Iterable[int]) -> TensorSpec:
+    return {"name": name, "dtype": dtype, "shape": list(shape), "is_averaged": dtype in FLOAT_DTYPES}
+
+
 def describe_tensor(name: str, tensor: Any) -> TensorSpec:
     if not is_torch_tensor(tensor) and not is_instance(tensor, "numpy", "ndarray"):
         raise build_argument_error(
             f"{name!r} has type {type(tensor).__name__}; expected a NumPy array or a PyTorch tensor; as the "
             "model, pass a function that returns a flat mapping of only those"
         )
-    dtype = convert_dtype(name, tensor.dtype)
-    return {"name": name, "dtype": dtype, "shape": list(tensor.shape), "is_averaged": dtype in FLOAT_DTYPES}
+    return build_spec(name, convert_dtype(name, tensor.dtype), tensor.shape)
 
 
 def describe_view(name: str, view: TensorView) -> TensorSpec:
-    dtype = view.dtype
-    return {"name": name, "dtype": dtype, "shape": list(view.shape), "is_averaged": dtype in FLOAT_DTYPES}
+    return build_spec(name, view.dtype, view.shape)
 
 
 def build_change_error(name: str, change: str) -> LayoutMismatchError:
@@ -177,11 +179,11 @@ class LocalModel:
         """Sets the tensors that `base` has to `base` plus `deltas`. `start` also gets those that it has."""
         tensors, work = self.select_tensors(base), Pass()
         for stored_name in base:
-            names = self._local_names[stored_name]
+            names, terms = self._local_names[stored_name], self._select_deltas(stored_name, deltas)
             for name in {self._memories[name]: name for name in reversed(names)}.values():
                 targets = [work.view_target(name, tensors[name])]
                 targets += [start[stored_name]] if name == names[0] and stored_name in start else []
-                work.jobs.append(self._build_start_job(stored_name, base, deltas, targets, targets[0].dtype))
+                work.jobs.append(build_sum_job(stored_name, base, terms, targets, targets[0].dtype))
         work.run_jobs()
 
     def check_shared_memory(self, base: Mapping[str, Any], deltas: Sequence[Shards]) -> None:
@@ -199,7 +201,10 @@ class LocalModel:
     ) -> dict[str, int]:
         """Returns the checksums that the tensors have after `load_values(base, deltas)`."""
         names, work = list(stored_names), Pass()
-        work.jobs = [self._build_start_job(name, base, deltas, [], self._get_dtype(name)) for name in names]
+        work.jobs = [
+            build_sum_job(name, base, self._select_deltas(name, deltas), [], self._get_dtype(name))
+            for name in names
+        ]
         return dict(zip(names, work.run_jobs(has_checksums=True).by_job, strict=True))
 
     def list_different_names(self, checksums: Mapping[str, int]) -> list[str]:
@@ -258,23 +263,15 @@ class LocalModel:
             elif stored_name in start and start[stored_name].dtype == trained.dtype:
                 job = Job([target], [start[stored_name]], target.dtype, trained)
             else:
-                job = self._build_start_job(stored_name, base, deltas, [target], target.dtype, trained)
+                job = build_sum_job(stored_name, base, deltas, [target], target.dtype, trained)
             work.jobs.append(job)
         has_checksum = update.file is not None
         checksum = work.run_jobs(has_checksum).total
         update.checksum = checksum if has_checksum else None
 
-    def _build_start_job(
-        self,
-        stored_name: str,
-        base: Mapping[str, Any],
-        deltas: Sequence[Shards],
-        targets: list[TensorView],
-        dtype: str,
-        trained: TensorView | None = None,
-    ) -> Job:
-        deltas = deltas if self._get_spec(stored_name)["is_averaged"] else ()
-        return build_sum_job(stored_name, base, deltas, targets, dtype, trained)
+    def _select_deltas(self, stored_name: str, deltas: Sequence[Shards]) -> Sequence[Shards]:
+        """An update has the values of a tensor that is not averaged, rather than their change."""
+        return deltas if self._get_spec(stored_name)["is_averaged"] else ()
 
     def _compute_checksums(self, pairs: Sequence[tuple[str, str]]) -> list[int]:
         """Takes stored names with local names. A tied copy is converted to the dtype of the first."""
