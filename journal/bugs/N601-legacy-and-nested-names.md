@@ -11,7 +11,7 @@ BERT file saves again, and a renamed submodel that replaces a default one, such 
 
 **Rejected.** Applying the table to the default submodels too refused the live names of 14 of 129 composite classes, so the table lists the defaults.
 
-**Limits.** `config.json` does not say which attribute holds a submodel. The check assumes the first component of a name, and leaves out those that start like a sibling's key. It can therefore refuse the live names of an
-unusual combination, which then fetches into another directory, and it misses a name at the start of a submodel that is nested more deeply.
+**Limits.** `config.json` does not say which attribute holds a submodel. The check assumes the first component of a name after any `model.`, and leaves out those that start like a sibling's key. It can therefore refuse the live names of an
+unusual combination, which then fetches into another directory, and it misses a name at the start of a submodel that is nested more deeply. [N671](N671-unbuilt-architectures.md) counts both.
 
 **Test.** `test_other_converted_names_are_not_fetched_into_a_trainer_checkpoint` in python/tests/test_libraries.py.

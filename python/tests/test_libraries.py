@@ -12,6 +12,7 @@ import safetensors.torch
 import torch
 import transformers
 from support import assert_same_tensors, compute_mean, run_round
+from transformers.conversion_mapping import get_model_conversion_mapping
 
 import shardfold
 
@@ -301,6 +302,26 @@ def build_encoder_decoder():
     return transformers.VisionEncoderDecoderModel(configuration)
 
 
+def build_vision_language_model(model_type):
+    """The vision tower is not the default one, and is under `model`."""
+    vision = transformers.SiglipVisionConfig(
+        hidden_size=8, intermediate_size=8, num_hidden_layers=1, num_attention_heads=2, image_size=32
+    )
+    text = transformers.Qwen2Config(**LANGUAGE_MODEL)
+    configuration = transformers.AutoConfig.for_model(model_type, vision_config=vision, text_config=text)
+    model = transformers.AutoModelForImageTextToText.from_config(configuration)
+    # As after `from_pretrained`, it saves the names of the library's published files.
+    model._weight_conversions = get_model_conversion_mapping(model, add_legacy=False)
+    return model
+
+
+def build_detector():
+    """Its default configuration needs timm."""
+    backbone = transformers.ResNetConfig(embedding_size=8, hidden_sizes=[8], depths=[1], out_indices=[1])
+    sizes = {"d_model": 32, "encoder_layers": 1, "decoder_layers": 1}
+    return transformers.DetrForObjectDetection(transformers.DetrConfig(backbone_config=backbone, **sizes))
+
+
 @pytest.mark.parametrize(
     ("build_model", "convert_name"),
     [
@@ -313,6 +334,9 @@ def build_encoder_decoder():
             lambda: build_transformer("gpt2"), lambda name: name.removeprefix("transformer."), id="prefix"
         ),
         pytest.param(build_encoder_decoder, str, id="submodel"),
+        pytest.param(lambda: build_vision_language_model("fast_vlm"), str, id="nested"),
+        pytest.param(lambda: build_vision_language_model("aya_vision"), str, id="aya_vision"),
+        pytest.param(build_detector, str, id="detr"),
     ],
 )
 def test_other_converted_names_are_not_fetched_into_a_trainer_checkpoint(tmp_path, build_model, convert_name):

@@ -82,8 +82,17 @@ pub(in crate::files) fn select_fused_layout(output: &Path, layout: &Layout) -> R
     Err(build_file_error(output, cause))
 }
 
-/// Returns one of `names` that the files of a model with `config` have, and its state dict does not. The first `depth`
-/// components of a name can be the path of that model in another.
+/// Returns the components of `name` that can be the path of a submodel at `depth`, and the rest. A model with a head
+/// keeps its submodels under `model`, for which its configuration has no level.
+fn split_submodel_path(name: &str, depth: usize) -> (Vec<&str>, &str) {
+    let name = name.strip_prefix("model.").filter(|_| depth > 0).unwrap_or(name);
+    let mut path: Vec<_> = name.splitn(depth + 1, '.').collect();
+    let own_name = path.pop().unwrap_or_default();
+    (path, own_name)
+}
+
+/// Returns one of `names` that the files of a model with `config` have, and its state dict does not. That model is
+/// nested in `depth` others.
 fn find_saved_name<'a>(config: &Value, names: &[&'a str], depth: usize) -> Option<&'a str> {
     let model_type = config["model_type"].as_str()?;
     let line = SAVED_NAMES.lines().find_map(|line| line.strip_prefix(model_type)?.strip_prefix(' '));
@@ -91,7 +100,7 @@ fn find_saved_name<'a>(config: &Value, names: &[&'a str], depth: usize) -> Optio
         line.unwrap_or_default().split_whitespace().partition(|field| field.starts_with('+'));
     let parts: Vec<_> = parts.into_iter().chain(LEGACY_PARTS).map(|part| format!(".{part}.")).collect();
     let is_saved = |name: &&str| {
-        let own_name = format!(".^.{}.", name.splitn(depth + 1, '.').last().unwrap_or_default());
+        let own_name = format!(".^.{}.", split_submodel_path(name, depth).1);
         parts.iter().any(|part| own_name.contains(part))
     };
     if let Some(name) = names.iter().copied().find(is_saved) {
@@ -104,8 +113,8 @@ fn find_saved_name<'a>(config: &Value, names: &[&'a str], depth: usize) -> Optio
         // A sibling's live names can resemble this submodel's saved ones. Its attribute starts like its key.
         let siblings = children.iter().filter(|(other, _)| other != key);
         let stems: Vec<_> = siblings.map(|(other, _)| other.trim_end_matches("_config")).collect();
-        let is_own =
-            |name: &&str| !name.split('.').take(depth + 1).any(|part| stems.iter().any(|stem| part.starts_with(stem)));
+        let is_sibling = |part: &&str| stems.iter().any(|stem| part.starts_with(stem));
+        let is_own = |name: &&str| !split_submodel_path(name, depth + 1).0.iter().any(is_sibling);
         find_saved_name(child, &names.iter().copied().filter(is_own).collect::<Vec<_>>(), depth + 1)
     })
 }
