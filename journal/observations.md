@@ -15,3 +15,7 @@ The leader compares its memory with the applied state, so it needs no record of 
 Only the hashing time comes from the site. It travels in each heartbeat rather than in the offer, so that a new leader learns it too. The summary is a mean, because medians of the parts do not add up to the period.
 
 **What is lost.** The measurements of a round whose leader fails between the commit and the next entry. A restore returns all observations to those of the backup.
+
+**Under faults.** `python -m tests.faults run` checks after each round that logged measurements are unchanged. It found no violation in 132 faulted rounds with `--training`
+(seeds 63000 to 63009 and 63100 to 63103), of which 34 restored the coordinators. None of those restores lost a measurement that the check had seen, so only `tests/test_observations.py` shows that case.
+The fixed seeds of CI omit the check, and nothing checks the sites' contacts under random faults.

@@ -4,6 +4,9 @@ import re
 import subprocess
 import time
 
+import pytest
+
+from tests.faults.observations import ObservationChecker
 from tests.support.cluster import Cluster
 from tests.support.command import BINARY, wait_until
 from tests.support.monitor import fetch_page_data
@@ -20,12 +23,19 @@ def explain_round(cluster: Cluster, round_number: int) -> dict:
 
 
 def wait_for_measurements(cluster: Cluster) -> None:
-    """Waits until every coordinator has those of the last round."""
+    """Waits until every coordinator has those of the last round. A cached page can lack that round."""
+    round_number = cluster.get_status()["latest_committed_round"]
+
+    def has_measurements(listed: dict) -> bool:
+        return listed["round"] == round_number and any(
+            "The period took" in line for line in listed["findings"]
+        )
+
     for node in cluster.list_nodes("coordinator"):
         wait_until(
-            lambda node=node: fetch_page_data(cluster, node)["rounds"][0]["findings"],
+            lambda node=node: fetch_page_data(cluster, node)["rounds"][0],
             f"the measurements on {node}",
-            lambda findings: any("The period took" in finding for finding in findings),
+            has_measurements,
         )
 
 
@@ -90,9 +100,15 @@ def test_restore_returns_to_the_observations_of_the_backup(start_cluster, worklo
     saved_round = commit_round([1, 2])
     explanation, snapshots = explain_round(cluster, saved_round), save_coordinators(cluster)
     later_round = commit_round([2, 3])
+    checker = ObservationChecker(cluster)
+    checker.check_measurements(has_restored=False)
     restore_coordinators(cluster, snapshots)
     recover_after_all_reports(cluster)
     assert explain_round(cluster, saved_round) == explanation
     assert "No measurements of the round are kept." in explain_round(cluster, later_round)["findings"]
+    # The fault harness permits this loss only after a restore.
+    with pytest.raises(AssertionError, match="No measurements"):
+        checker.check_measurements(has_restored=False)
+    checker.check_measurements(has_restored=True)
     assert [site for site, info in list_sites(cluster).items() if info["version"]] == [1, 2]
     assert explain_round(cluster, commit_round([3, 4]))["period"]["site_count"] == 2

@@ -80,6 +80,7 @@ def run_clusters(arguments: argparse.Namespace) -> int:
                 ingress_rates=tuple(arguments.ingress_rates),
                 has_training=arguments.training,
                 has_narrow_dtypes=arguments.narrow,
+                checks_observations=True,
                 failpoints=arguments.failpoints,
             )
             directory = arguments.output_directory.resolve() / f"seed-{options.seed}"

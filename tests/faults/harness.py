@@ -31,6 +31,7 @@ from tests.faults.machine_faults import (
     FaultInjector,
     FaultPlan,
 )
+from tests.faults.observations import ObservationChecker
 from tests.faults.recorder import Recorder
 from tests.faults.setting_changes import SettingChanger
 from tests.faults.sites import (
@@ -60,6 +61,7 @@ OPERATOR_ABORT_PROBABILITY = 0.03
 LEADER_PAUSE_PROBABILITY = 0.3
 TIMED_CUTOFF_PROBABILITY = 0.2
 NEAR_DEADLINE_MS = 8000
+RESTORE_KINDS = ("rollback", PARTIAL_RESTORE)
 
 
 @dataclass(frozen=True)
@@ -77,6 +79,7 @@ class Options:
     With `has_cache`, readers are offered an HTTP cache that has faults of its own.
     With `has_narrow_dtypes`, each round draws its update and result dtypes.
     With `has_setting_changes`, the operator changes `copies` and attaches a metric during each round's fault.
+    With `checks_observations`, the logged measurements of all rounds are checked after each round.
     """
 
     seed: int
@@ -98,6 +101,7 @@ class Options:
     has_cache: bool = False
     has_narrow_dtypes: bool = False
     has_setting_changes: bool = False
+    checks_observations: bool = False
     copy_count: int | None = None
 
     def list_kinds(self) -> list[str]:
@@ -139,6 +143,7 @@ class _Harness:
         self.committed_rounds: list[int] = []
         self.trainer = Trainer(self.recorder, self.committed_rounds)
         self.setting_changer = SettingChanger(cluster)
+        self.observation_checker = ObservationChecker(cluster)
         self.stopping = threading.Event()
         self.has_incident = False
 
@@ -315,11 +320,13 @@ class _Harness:
         if self.options.has_setting_changes:
             self.setting_changer.check_copy_count()
             self.setting_changer.check_evaluations()
+        if self.options.checks_observations:
+            self.observation_checker.check_measurements(has_restored=fault.kind in RESTORE_KINDS)
         self.wait_for_cleanup()
 
     def prepare_round(self, generator: random.Random, fault: FaultPlan) -> dict[str, object]:
         """Returns further options. A restore loses the operator's changes, and other faults follow them."""
-        is_restore, options = fault.kind in ("rollback", PARTIAL_RESTORE), {}
+        is_restore, options = fault.kind in RESTORE_KINDS, {}
         if is_restore:
             self.injector.prepare_fault(fault)
         if fault.kind == PARTIAL_RESTORE:
