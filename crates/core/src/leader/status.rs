@@ -281,11 +281,14 @@ impl Leader {
         let owners =
             self.aggregators.iterate_entries().filter_map(|(_, entry)| Some((entry, entry.get_active_progress()?)));
         let owner_count = owners.clone().count() as f32;
+        // After a burst of offers every owner lacks most of them, so each member is looked up once for all owners.
+        let oldest_version = owners.clone().map(|(owner, _)| owner.applied_version).min().unwrap_or(state.version);
+        let changes = round.get_member_changes(oldest_version).iter();
+        let offers: Vec<_> = changes.filter(|(_, site)| !round.members[site].is_dropped).collect();
         let mut passes = BTreeMap::new();
         for (owner, progress) in owners {
             // A report's fractions are of the offers that the aggregator knew.
-            let changes = round.get_member_changes(owner.applied_version).iter();
-            let unknown_count = changes.filter(|(_, site)| !round.members[site].is_dropped).count();
+            let unknown_count = offers.len() - offers.partition_point(|(version, _)| *version <= owner.applied_version);
             let known_fraction = offered_count.saturating_sub(unknown_count) as f32 / expected_count;
             for &(slice, fraction) in &progress.slices {
                 if let Some(status) = slices.get_mut(slice.0 as usize).filter(|status| status.owner == owner.spec.name)

@@ -90,6 +90,21 @@ fn count_the_sites_that_can_still_offer_toward_the_progress() {
 }
 
 #[test]
+fn scale_each_owners_progress_by_the_offers_that_it_has_applied() {
+    let mut harness = Harness::new(4, 2, 2);
+    harness.fixture.open_round(build_options(None));
+    for (index, sites) in [vec![1], vec![2, 3]].into_iter().enumerate() {
+        harness.fixture.offer_updates(sites);
+        harness.scripts[index].applied_version = Some(harness.fixture.state.version);
+        harness.scripts[index].progress.slices = vec![(SliceIndex(index as u32), 1.0)];
+    }
+    harness.fixture.offer_updates([4]);
+    harness.run_for(REPORT_INTERVAL_MS);
+    let slices = harness.get_status().live_round.unwrap().slices;
+    assert_eq!(slices.iter().map(|slice| slice.done_fraction).collect::<Vec<_>>(), [0.25, 0.75]);
+}
+
+#[test]
 fn give_no_estimate_while_no_aggregator_receives() {
     let mut harness = Harness::new(2, 2, 1);
     harness.start_round(None);
