@@ -156,7 +156,7 @@ async fn follow_outcome(
                 .blocking_reads
                 .start_test_read(source.clone(), geometry.get_input_range(0..geometry.lane_count).end);
         }
-        let endpoints: HashSet<_> = view.targets.into_iter().collect();
+        let endpoints: HashSet<_> = view.targets.into_iter().map(Arc::unwrap_or_clone).collect();
         session.target_count.fetch_max(endpoints.len(), Ordering::Relaxed);
         let mut targets = targets.lock();
         targets.retain(|endpoint, _| endpoints.contains(endpoint));

@@ -215,7 +215,11 @@ impl MockCluster {
                 Response::Site(SiteView {
                     serial: 1,
                     outcome,
-                    targets: if state.is_site_waiting { Vec::new() } else { self.download.endpoints.clone() },
+                    targets: if state.is_site_waiting {
+                        Vec::new()
+                    } else {
+                        self.download.endpoints.iter().cloned().map(Arc::new).collect()
+                    },
                     update_dtype: Default::default(),
                     is_test_read_requested: state.is_site_waiting,
                 })

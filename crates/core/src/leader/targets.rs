@@ -9,7 +9,6 @@ use std::ops::RangeInclusive;
 use super::Topic;
 use super::aggregators::{Aggregator, Aggregators};
 use crate::ids::SiteId;
-use crate::protocol::view::Endpoint;
 
 /// A burst of offers admits this many sites beyond those that the median owner has connected. It is above the least
 /// connection limit, so the fold can always proceed.
@@ -107,9 +106,5 @@ pub(super) fn update_site_ranges(
 impl Aggregator {
     fn get_connection_limit(&self) -> Option<u32> {
         Some(self.resources.as_ref()?.upload_connection_limit)
-    }
-
-    pub(super) fn get_endpoint(&self) -> Endpoint {
-        Endpoint { node: self.spec.name.clone(), address: self.spec.public_address.clone() }
     }
 }

@@ -164,7 +164,7 @@ impl Leader {
             serial: self.compute_site_serial(round, site),
             is_test_read_requested: self.is_test_read_requested(&outcome),
             outcome,
-            targets: self.iterate_targets(round, site).map(Aggregator::get_endpoint).collect(),
+            targets: self.iterate_targets(round, site).map(|target| target.endpoint.clone()).collect(),
             update_dtype: round.update_rules.dtype,
         }
     }
@@ -217,7 +217,7 @@ impl Leader {
                     *endpoint_indexes.entry(holder).or_insert_with(|| {
                         let aggregator = &self.aggregators[holder];
                         root_secrets.push(aggregator.object_secret.filter(|_| aggregator.is_up()));
-                        endpoints.push(aggregator.get_endpoint());
+                        endpoints.push(Endpoint::clone(&aggregator.endpoint));
                         endpoints.len() as u32 - 1
                     })
                 };

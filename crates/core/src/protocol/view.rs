@@ -38,7 +38,7 @@ pub enum RoundState {
 }
 
 /// An aggregator and its public address.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Endpoint {
     pub node: NodeName,
     pub address: String,
@@ -51,7 +51,7 @@ pub struct SiteView {
     pub serial: u64,
     pub outcome: SiteOutcome,
     /// The aggregators to which the site should have an upload connection now.
-    pub targets: Vec<Endpoint>,
+    pub targets: Vec<Arc<Endpoint>>,
     /// The round's, for an accepted site that was revoked and can no longer read the round.
     #[serde(default, skip_serializing_if = "UpdateDtype::is_f32")]
     pub update_dtype: UpdateDtype,

@@ -8,6 +8,7 @@ mod verification;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::ops::{Index, IndexMut, RangeInclusive};
+use std::sync::Arc;
 
 pub(super) use self::liveness::{OVERLOAD_TIMEOUT_MS, PARTITION_TIMEOUT_MS};
 pub(super) use self::speed::{MIN_MEASUREMENT_MS, NOISE_FRACTION, Rates, SpeedMeter};
@@ -20,6 +21,7 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::ids::{Holder, NodeName, RoundId, SiteId, SliceIndex, Version};
 use crate::protocol::assignment::CopyOrder;
 use crate::protocol::report::{ColdInventory, Resources, RoundProgress};
+use crate::protocol::view::Endpoint;
 use crate::settings::{NodeRole, NodeSpec};
 use crate::sum_name::{SumKey, SumName};
 
@@ -39,7 +41,8 @@ pub(super) enum Liveness {
 #[derive(Default)]
 pub(super) struct Aggregator {
     pub spec: NodeSpec,
-    /// Of the name and the public address in `spec`.
+    /// The name and the public address in `spec`. The sites' views share it, so that building one copies no string.
+    pub endpoint: Arc<Endpoint>,
     pub endpoint_hash: u64,
     pub holder: Option<Holder>,
     pub is_draining: bool,
@@ -309,6 +312,7 @@ impl Aggregators {
             });
             let spec = state.apply_gateway(&node.spec);
             self[index].endpoint_hash = compute_hash((&spec.name, &spec.public_address));
+            self[index].endpoint = Arc::new(Endpoint { node: spec.name.clone(), address: spec.public_address.clone() });
             self[index].spec = spec;
             if self[index].is_draining != node.is_draining {
                 self[index].is_draining = node.is_draining;
