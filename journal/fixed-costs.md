@@ -98,15 +98,8 @@ Rounds of 4 MiB with `--memory-limit 128MB`, which bounds the sockets. Single ru
 The leader's CPU time follows the sites. The cost of a pair does not stay constant: 99% of the resends were masked lanes, so segments had run ahead of late sites, and there were 27% more connections than pairs.
 The default values of `bench` are noise, which masks most lanes. An earlier run, before the second pass, took 151 s and logged 47 moves of slices, which did not recur.
 
-**Open: 10,000 x 256.** After about a minute, `bench` exited because no coordinator answered as the leader, and aggregators had been marked down 237 times. The machine had 25,000 threads on 32 cores, and the logs were not kept.
-Whether the coordinators were starved or reached a limit of their own is not known. The next step is the same run with the coordinators on cores of their own, and only then separate machines:
-
-```sh
-head -c 4194304 /dev/zero > model.f32
-taskset -c 4-31 shardfold local start DIR --like model.f32 --sites 1-10000 --aggregators 256 --slices 1024 --thread-count 1 --memory-limit 128MB
-for pid in $(cat DIR/nodes/coordinator-*/pid); do taskset -apc 0-3 "$pid"; done
-taskset -c 4-31 shardfold bench --sites 10000 --site-profiles DIR/sites --profile DIR/operator.toml
-```
+**10,000 x 256.** After about a minute, `bench` exited because no coordinator answered as the leader, and aggregators had been marked down 237 times. The machine had 25,000 threads on 32 cores.
+The coordinators were starved: [with cores of their own, the round commits](largest-fleet.md).
 
 ## A simulated round that seemed to regress
 
