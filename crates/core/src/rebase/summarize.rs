@@ -8,8 +8,9 @@ use crate::geometry::Geometry;
 use crate::input_block::{InputBlock, TILE_LANE_COUNT, add_tile};
 use crate::pooled_buffer::PooledBuffer;
 
-/// The trajectories of this many lanes stay in the registers of AVX-512, and half as many in those of AVX2.
-const MAX_REGISTER_LANE_COUNT: usize = 32;
+/// One pass over the trajectories adds this many rows of terms. journal/narrow-costs.md has the alternatives.
+const PASS_ROW_COUNT: usize = 4;
+const CACHE_LINE_LANE_COUNT: usize = 16;
 
 /// Writes the summary of `inputs`, which are in fold order. Copied lanes count as unchanged, so
 /// the round's lowest site must not be among them.
@@ -53,73 +54,80 @@ pub(super) fn add_terms(terms: &[f32], sums: &mut [f32]) {
 
 /// A lane that cannot be rebased gets the sum of its terms as its word, against which its resent inputs are checked.
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
+#[allow(clippy::needless_range_loop, reason = "the loops vectorize only with one index for slices of equal length")]
 pub(super) fn summarize_terms(terms: &[f32], sums: &[f32], guesses: &[f32], words: &mut [u32], exponents: &mut [u8]) {
+    let lane_count = words.len();
+    let field_length = lane_count.next_multiple_of(CACHE_LINE_LANE_COUNT);
+    let mut scratch = PooledBuffer::new(field_length * size_of::<Trajectory>());
+    let mut fields = bytemuck::cast_slice_mut(&mut scratch).chunks_mut(field_length);
+    let mut take_field = || fields.next().expect("scratch has every field");
+    let mut trajectories = Trajectories {
+        even: &mut take_field()[..lane_count],
+        odd: &mut take_field()[..lane_count],
+        minimum: &mut take_field()[..lane_count],
+        maximum: &mut take_field()[..lane_count],
+        term_bits: &mut take_field()[..lane_count],
+    };
+    let (sums, guesses) = (&sums[..lane_count], &guesses[..lane_count]);
+    for lane in 0..lane_count {
+        trajectories.set_lane(lane, Trajectory::start::<Float32>(guesses[lane].to_bits()));
+    }
+    let terms = trajectories.add_rows::<PASS_ROW_COUNT>(terms);
+    trajectories.add_rows::<1>(terms);
     // A loop that narrows the exponents too does not vectorize well.
-    let mut wide_exponents = PooledBuffer::new(size_of_val(words));
-    let wide_exponents: &mut [u32] = bytemuck::cast_slice_mut(&mut wide_exponents);
-    if words.len() < MAX_REGISTER_LANE_COUNT {
-        summarize_ranges::<1>(terms, sums, guesses, words, wide_exponents);
-    } else if multiversion::target::target_cfg_f!(target_feature = "avx512f") {
-        summarize_ranges::<MAX_REGISTER_LANE_COUNT>(terms, sums, guesses, words, wide_exponents);
-    } else {
-        summarize_ranges::<{ MAX_REGISTER_LANE_COUNT / 2 }>(terms, sums, guesses, words, wide_exponents);
+    for lane in 0..lane_count {
+        let LaneSummary { word, exponent } = trajectories.get_lane(lane).summarize::<Float32>();
+        (words[lane], trajectories.even[lane]) = (select_word(word, exponent, sums[lane]), exponent.into());
     }
-    exponents.iter_mut().zip(wide_exponents).for_each(|(exponent, wide)| *exponent = *wide as u8);
+    exponents.iter_mut().zip(trajectories.even).for_each(|(exponent, wide)| *exponent = *wide as u8);
 }
 
-/// `words` has at least `COUNT` lanes. The last range of that many overlaps the one before it.
-#[inline(always)]
-fn summarize_ranges<const COUNT: usize>(
-    terms: &[f32],
-    sums: &[f32],
-    guesses: &[f32],
-    words: &mut [u32],
-    exponents: &mut [u32],
-) {
-    for start in (0..words.len()).step_by(COUNT) {
-        summarize_lanes::<COUNT>(start.min(words.len() - COUNT), terms, sums, guesses, words, exponents);
-    }
+/// One `Trajectory` for each lane, held field by field so that the loops over the lanes vectorize.
+struct Trajectories<'a> {
+    even: &'a mut [u32],
+    odd: &'a mut [u32],
+    minimum: &'a mut [u32],
+    maximum: &'a mut [u32],
+    term_bits: &'a mut [u32],
 }
 
-/// Summarizes `COUNT` lanes from `start` on. Their trajectories are held field by field, so that the loops vectorize.
-#[inline(always)]
-fn summarize_lanes<const COUNT: usize>(
-    start: usize,
-    terms: &[f32],
-    sums: &[f32],
-    guesses: &[f32],
-    words: &mut [u32],
-    exponents: &mut [u32],
-) {
-    let (mut rows, row_length) = (&terms[start..], words.len());
-    let (sums, guesses) = (&sums[start..][..COUNT], &guesses[start..][..COUNT]);
-    let (words, exponents) = (&mut words[start..][..COUNT], &mut exponents[start..][..COUNT]);
-    let (mut even, mut odd, mut minimum, mut maximum, mut term_bits) =
-        ([0; COUNT], [0; COUNT], [0; COUNT], [0; COUNT], [0; COUNT]);
-    macro_rules! trajectory_at {
-        ($lane:ident $($assignment:tt)*) => {
-            Trajectory {
-                even: even[$lane],
-                odd: odd[$lane],
-                minimum: minimum[$lane],
-                maximum: maximum[$lane],
-                term_bits: term_bits[$lane],
-            } $($assignment)*
-        };
+impl Trajectories<'_> {
+    #[inline(always)]
+    fn get_lane(&self, lane: usize) -> Trajectory {
+        let (even, odd, term_bits) = (self.even[lane], self.odd[lane], self.term_bits[lane]);
+        Trajectory { even, odd, minimum: self.minimum[lane], maximum: self.maximum[lane], term_bits }
     }
-    for lane in 0..COUNT {
-        trajectory_at!(lane = Trajectory::start::<Float32>(guesses[lane].to_bits()));
+
+    #[inline(always)]
+    fn set_lane(&mut self, lane: usize, trajectory: Trajectory) {
+        Trajectory {
+            even: self.even[lane],
+            odd: self.odd[lane],
+            minimum: self.minimum[lane],
+            maximum: self.maximum[lane],
+            term_bits: self.term_bits[lane],
+        } = trajectory;
     }
-    while let Some(terms) = rows.first_chunk::<COUNT>() {
-        rows = rows.get(row_length..).unwrap_or_default();
-        for lane in 0..COUNT {
-            let next = trajectory_at!(lane).add_term::<Float32>(terms[lane].to_bits());
-            trajectory_at!(lane = next);
+
+    /// Adds the rows of `terms`, `COUNT` in each pass. Returns the remaining rows, which are fewer than `COUNT`.
+    #[inline(always)]
+    fn add_rows<'b, const COUNT: usize>(&mut self, terms: &'b [f32]) -> &'b [f32] {
+        let lane_count = self.even.len();
+        let mut passes = terms.chunks_exact(COUNT * lane_count);
+        for terms in &mut passes {
+            let mut rows = [&[][..]; COUNT];
+            for (index, row) in rows.iter_mut().enumerate() {
+                *row = &terms[index * lane_count..][..lane_count];
+            }
+            for lane in 0..lane_count {
+                let mut trajectory = self.get_lane(lane);
+                for row in &rows {
+                    trajectory = trajectory.add_term::<Float32>(row[lane].to_bits());
+                }
+                self.set_lane(lane, trajectory);
+            }
         }
-    }
-    for lane in 0..COUNT {
-        let LaneSummary { word, exponent } = trajectory_at!(lane).summarize::<Float32>();
-        (words[lane], exponents[lane]) = (select_word(word, exponent, sums[lane]), exponent.into());
+        passes.remainder()
     }
 }
 
