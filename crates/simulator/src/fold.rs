@@ -1,6 +1,5 @@
 //! Executes the fold engine's actions. Disk operations take a random time, finish in any order and can fail.
 
-use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
@@ -68,12 +67,7 @@ impl Simulation {
             let engine = RoundFold::new(geometry, assignment.shape.clone(), limits, sealed, carryover, now);
             Fold { engine, connections: BTreeMap::new(), outputs: HashMap::new(), log_files: BTreeMap::new() }
         });
-        let mut assignment = Cow::Borrowed(assignment);
-        if let Some(workload) = self.workload.as_ref().filter(|workload| !workload.update_dtype.is_f32()) {
-            let members = assignment.to_mut().changed_members.iter_mut();
-            members.for_each(|(_, member)| member.offer.update_dtype = workload.update_dtype);
-        }
-        fold.engine.handle_assignment(&assignment);
+        fold.engine.handle_assignment(assignment);
         fold.engine.handle_disk_space(self.config.disk_bytes);
     }
 

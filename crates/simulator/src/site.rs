@@ -14,6 +14,7 @@ use shardfold_core::protocol::control::{Request, Response};
 use shardfold_core::protocol::data::UploadCommand;
 use shardfold_core::protocol::report::SiteReport;
 use shardfold_core::protocol::view::{SiteOutcome, SiteView};
+use shardfold_core::update_kind::UpdateDtype;
 
 use crate::Simulation;
 use crate::config::{get_aggregator_name, get_site_id, parse_aggregator_index};
@@ -271,7 +272,8 @@ impl Simulation {
         if self.random.random_bool(submission.corruption_probability) {
             self.flip_random_bit(&mut bytes);
         }
-        let (geometry, dtype) = (&submission.geometry, submission.update.offer.update_dtype);
+        let geometry = &submission.geometry;
+        let dtype = if self.workload.is_some() { UpdateDtype::F32 } else { submission.update.offer.update_dtype };
         let spans = store_block(geometry, geometry.get_block_lanes(row.slice, row.block), dtype, &mut bytes);
         self.statistics.narrow_block_count += u64::from(spans.is_some());
         (bytes, spans)

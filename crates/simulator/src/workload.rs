@@ -68,7 +68,7 @@ pub(crate) struct Workload {
     /// By site index. A fault is removed when it occurs.
     pub plans: Vec<SitePlan>,
     pub distribution: Distribution,
-    /// Only the folds see it. The sites send raw blocks, because a simulated one has too few lanes to be narrowed.
+    /// The sites offer it but send raw blocks, because a simulated one has too few lanes to be narrowed.
     pub update_dtype: UpdateDtype,
     /// The real bytes for which one simulated byte stands on links and disks.
     pub byte_scale: u64,
@@ -95,10 +95,12 @@ impl Simulation {
     }
 
     pub(crate) fn start_planned_submissions(&mut self, round: RoundId, geometry: &Geometry) {
-        let Some(&Workload { ref plans, distribution, .. }) = self.workload.as_ref() else { return };
+        let Some(&Workload { ref plans, distribution, update_dtype, .. }) = self.workload.as_ref() else { return };
         for (index, plan) in plans.clone().into_iter().enumerate() {
             let generator = ValueGenerator { distribution, data_seed: self.config.seed, site: plan.site };
-            let update = Rc::new(Update::from_generator(geometry, generator, plan.weight));
+            let mut update = Update::from_generator(geometry, generator, plan.weight);
+            (update.offer.update_dtype, update.offer.updates) = (update_dtype, self.config.round_options.updates);
+            let update = Rc::new(update);
             self.history.record_update(round, get_site_id(index), update.clone());
             // A prediction reports the drop of a healthy site.
             self.history.permit_site_drop(get_site_id(index));

@@ -2,6 +2,7 @@
 
 use crate::chain::Group;
 use crate::ids::SiteId;
+use crate::update_kind::UpdateDtype;
 
 /// The most sites in one pass by default. All of them are connected to each aggregator at once.
 const MAX_GROUP_SIZE: usize = 32;
@@ -11,16 +12,22 @@ pub(super) const MAX_PASS_SIZE: usize = 128;
 const MIN_SITES_PER_CHECKPOINT: usize = 56;
 /// A round with more sites has half as many checkpoints. A lost aggregator then still repeats under an eighth of it.
 const MAX_DENSELY_CHECKPOINTED_SITE_COUNT: usize = 1024;
+/// A narrow round with more sites halves them again, because its disks and not its links limit it. A lost aggregator then
+/// repeats about a sixth of it at most. journal/narrow-costs.md has each spacing's period.
+const MAX_NARROW_SITE_COUNT_AT_FLOAT32_SPACING: usize = 1536;
 
 /// Cuts the sorted, non-empty `sites` into groups. Each site for which `is_unreliable` holds gets a barrier group.
 /// `is_upgraded` is false for the log entries of releases before 0.3.0.
 pub fn build_groups(
     sites: &[SiteId],
     pass_size: Option<u32>,
+    update_dtype: UpdateDtype,
     is_upgraded: bool,
     is_unreliable: impl Fn(SiteId) -> bool,
 ) -> Vec<Group> {
     let is_sparse = is_upgraded && sites.len() > MAX_DENSELY_CHECKPOINTED_SITE_COUNT;
+    let is_sparser = !update_dtype.is_f32() && sites.len() > MAX_NARROW_SITE_COUNT_AT_FLOAT32_SPACING;
+    let min_site_count = MIN_SITES_PER_CHECKPOINT << (usize::from(is_sparse) + usize::from(is_sparser));
     let mut groups = Vec::new();
     let mut uncheckpointed_count = 0;
     for run in sites.chunk_by(|&left, &right| !is_unreliable(left) && !is_unreliable(right)) {
@@ -34,7 +41,7 @@ pub fn build_groups(
             uncheckpointed_count += size;
             let is_checkpoint = match pass_size {
                 Some(_) => groups.len() % 2 == 1,
-                None => uncheckpointed_count >= MIN_SITES_PER_CHECKPOINT << usize::from(is_sparse) && !is_barrier,
+                None => uncheckpointed_count >= min_site_count && !is_barrier,
             };
             if is_checkpoint {
                 uncheckpointed_count = 0;
@@ -53,7 +60,7 @@ mod tests {
 
     fn describe_groups(site_count: u64, pass_size: Option<u32>, unreliable: &[u64]) -> Vec<(u64, bool, bool)> {
         let sites: Vec<SiteId> = (1..=site_count).map(SiteId).collect();
-        let groups = build_groups(&sites, pass_size, true, |site| unreliable.contains(&site.0));
+        let groups = build_groups(&sites, pass_size, UpdateDtype::F32, true, |site| unreliable.contains(&site.0));
         groups.iter().map(|group| (group.last_site.0, group.is_checkpoint, group.is_barrier)).collect()
     }
 
@@ -67,6 +74,22 @@ mod tests {
     #[test]
     fn checkpoint_every_second_group_with_pass_size() {
         assert_eq!(describe_groups(5, Some(2), &[]), [(2, false, false), (4, true, false), (5, true, false)]);
+    }
+
+    #[test]
+    fn halve_the_checkpoints_of_large_narrow_rounds() {
+        for (site_count, dtype, expected_span, expected_count) in [
+            (1536, UpdateDtype::F32, 4, 12),
+            (1537, UpdateDtype::F32, 4, 13),
+            (1536, UpdateDtype::Mxfp8, 4, 12),
+            (1537, UpdateDtype::Mxfp8, 8, 7),
+            (1800, UpdateDtype::BF16, 8, 8),
+        ] {
+            let groups = build_groups(&Vec::from_iter((1..=site_count).map(SiteId)), None, dtype, true, |_| false);
+            let spans = Vec::from_iter(groups.split_inclusive(|group| group.is_checkpoint).map(<[_]>::len));
+            let actual = (spans.iter().copied().max(), spans.len());
+            assert_eq!(actual, (Some(expected_span), expected_count), "{dtype}: site_count={site_count}");
+        }
     }
 
     #[test]

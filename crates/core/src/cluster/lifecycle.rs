@@ -168,7 +168,7 @@ impl ClusterState {
         let is_unreliable = |site| {
             !has_v4 && self.sites.get(&site).is_some_and(|site| site.consecutive_drop_count >= UNRELIABLE_DROP_COUNT)
         };
-        let groups = build_groups(&invited, options.pass_size, self.is_upgraded(), is_unreliable);
+        let groups = build_groups(&invited, options.pass_size, options.update_dtype, self.is_upgraded(), is_unreliable);
         Round {
             shape: RoundShape {
                 round: self.get_next_round(),

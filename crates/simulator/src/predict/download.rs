@@ -17,7 +17,7 @@ pub fn predict_downloads(scenario: &Scenario) -> Vec<f64> {
     let rates: Vec<_> =
         sites.iter().map(|site| total_rate.min(site.uplink.unwrap_or(u64::MAX) as f64 / result_bytes)).collect();
     let site_ids: Vec<_> = sites.iter().map(|site| site.site).collect();
-    let groups = build_groups(&site_ids, scenario.pass_size, true, |_| false);
+    let groups = build_groups(&site_ids, scenario.pass_size, scenario.update_dtype, true, |_| false);
     let mut group_rates = vec![Vec::new(); groups.len()];
     for (site, &rate) in site_ids.iter().zip(&rates) {
         let group_index = groups.partition_point(|group| group.last_site < *site);

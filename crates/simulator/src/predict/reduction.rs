@@ -4,6 +4,7 @@
 //! block shrinks to a few lanes, but occupies links and disks for as long as before.
 
 use shardfold_core::fold::Limits;
+use shardfold_core::update_kind::UpdateKind;
 
 use super::Scenario;
 use crate::config::Config;
@@ -105,6 +106,8 @@ pub(super) fn reduce_scenario(scenario: &Scenario, original: &Scenario) -> (Conf
     config.round_options.cutoff_ms = (last_ready_time + scenario.cutoff_margin).as_millis() as u64;
     config.round_options.deadline_ms = config.round_options.cutoff_ms + UNREACHED_DEADLINE_MS;
     config.round_options.pass_size = scenario.pass_size;
+    config.round_options.update_dtype = scenario.update_dtype;
+    config.round_options.updates = (!scenario.update_dtype.is_f32()).then_some(UpdateKind::Deltas);
     let (plans, distribution) = (sites.clone(), scenario.distribution);
     (
         config,
