@@ -164,8 +164,79 @@ used 19 to 21 of their 24 cores until the downloads ended, after 24 to 35 s, and
 The ingress limit and the sites' limits count wire bytes. The scheduler's rates, capacity and shares all count float32 bytes, and it uses only their ratios. Its initial guess of the capacity is
 the link's rate, which is too low for a narrow round until it has measured one.
 
+## Why 1.4 bytes are sent
+
+The reduced period below sent 1.44 for each accepted byte. `round explain` divides it:
+
+| Part | Bytes | Cause |
+|---|---|---|
+| Masked lanes | 0.27 | Deltas' partial sums cross powers of two often, and more often in a segment of 32. [Wrong guesses](start-and-tail.md#masks-of-deltas) are a part of it |
+| Whole blocks | 0.16 | Each of 18 dropouts makes its segment of 32 repeat half an update on average: 18 x 32 x 0.5 / 1,782 |
+
+Masks need no drop: a restart makes later segments run ahead, and each summary is then rebased. That would explain the 15 to 18% that runs without dropouts resent, but those runs'
+`masked_bytes` were not kept. Both parts count as float32. On the wire, the run sent 0.38 of the accepted float32 bytes.
+
+## The summary kernel
+
+The **reduced period** has 1,800 sites x 32 MB of `mxfp8` deltas at a sixth of `production-rate`'s link rates, with 2 cores for the aggregators and 4 for the sites. It ran on an EPYC with AVX-512 at a
+load average above 100, so only its profile counts. Each build has one profile.
+
+The aggregators' largest symbol outside the kernel was `summarize_terms`, at about one term for each cycle. It was meant to keep 32 lanes' trajectories in registers. The compiler kept them
+on the stack instead, and checked for aliasing after each row. The trajectories of a whole tile are now arrays in the L1 cache, and one pass over the lanes adds four rows.
+
+| Milliseconds for each GB of float32, in the cache, fastest of 3,000 | 32 sites, AVX-512 | AVX2 | 16 sites, AVX-512 | AVX2 |
+|---|---|---|---|---|
+| 32 or 16 lanes at a time | 47 | 85 | 46 | 95 |
+| Passes of 8 rows, with iterators in the first and the last loop, which stayed scalar | 41 | 43 | 80 | 85 |
+| Passes of 8 rows | 14 | 20 | 16 | 26 |
+| **Passes of 4 rows** | 11 | 20 | 17 | 26 |
+
+In the profile it fell from 5.6 to 1.8 of about 80 CPU-seconds. Rounds in float32 use the same kernel.
+
+| Also in that profile, CPU-seconds | | Outcome |
+|---|---|---|
+| Cache misses on the headers of narrow blocks and of masked lanes' batches | 2.0 | **No gain** from prefetching all of a job's inputs first: the time moved to the prefetches. Removed |
+| The sites' allocator and copies | 9 of 118 | **No gain** from allocating a block's encoding once instead of for each span. Removed |
+| Decoding groups; adding them | 2.2; 1.9 | One kernel for both could save at most 3% of the total, so it was not built |
+| The aggregators' allocator | 3.5 | No size has over an eighth of it |
+| Clearing the pool's new pages | 7 to 10 | The pool's size bounds it. A narrow block uses a quarter of its buffer, but huge pages clear all of it |
+
+A build with `lto = "off"` and incremental compilation does not vectorize these kernels, and took 189 CPU-seconds. Profile only a release build.
+
+## Checkpoints
+
+At full length the simulated disk of 0.5 GB/s limits a narrow round, whatever the CPU. In `production-rate` with `mxfp8` it is 70 to 100% busy from the first upload on. The last 135 s of a round of 390 s only
+rebase, at a quarter of the ingress or less. That is also why `mxfp4` is no faster than `mxfp8`. By calculation, summaries are about 55 of the 90 GB that an aggregator writes, and sums and their replicas the rest.
+
+These are **simulated** periods in seconds, at full length with faults and compression, and with `--values deltas --result-dtype bf16 --thread-rate 6GB/s`. Cells have the seeds 1, 2 and 3.
+
+| Sites between checkpoints | 128 | **256** | 256, after a first of 128 | 480, after a first of 128 |
+|---|---|---|---|---|
+| `production-rate`, `mxfp8` | 411, 407, 407 | 380, 392, 379 | 400, 387, 379 | 385, 375, 378 |
+| Written for each accepted byte | 0.055 | 0.051 | 0.050 | 0.047 |
+| `production-rate`, `mxfp4` | 413, 406 | 385, 387 | | |
+| `production-rate`, `bf16` | 539, 529 | 526, 516 | | |
+| `production-rate`, `mxfp8`, 32 GB of disk | 432, 411, 409 | 404, 415, 421 | | |
+| `production-fast`, `mxfp8`, which loses an aggregator | 522, 558, 531 | 508, 547, 534 | 531, 512, 538 | 515, 507, 541 |
+| `production-slow`, `mxfp8`, likewise, with a disk of 5 GB/s | 500, 518 | 502, 535 | | |
+
+**A narrow round of over 1,536 sites has a checkpoint for every 256.** That gains 6% with `mxfp8` and `mxfp4`, and 2% with `bf16`. The other rows differ by less than their seeds do. The price is that a lost aggregator
+repeats the sites since a checkpoint that is up to twice as far back, and that an owner must have space for 9 partial sums instead of 5. The last column gains little more, and doubles both again.
+
+| Also simulated with `mxfp8`, seed 9127 only | Seconds |
+|---|---|
+| No change; checkpoints of 256 | 406; 385 |
+| Rebases while 1.2 drops are expected | 405 |
+| 0.6 times the sender limit; passes are urgent at 2 instead of 0.7 | 409; 405 |
+| No summaries above 40% of masked lanes; none of rows that follow the sum | 406; 401 |
+| One pass up to the first checkpoint | 436 |
+| Segments and groups of 64, with checkpoints of 256 after the first | 403, and 1.61 sent |
+
 ## Untried
 
+- **Summaries that round nothing.** With weights up to 1,000, sums of `mxfp4` terms are exact in float32 by our estimate, and so do not depend on the binade. A summary has a free code to say so. An empty mask
+  would still go to the sites, unless the summary kept their checksums. Weights such as token counts would remove the gain.
+- Keeping the newest summaries in the three quarters of the pool that narrow blocks leave unused.
 - **Credit at the narrow size.** An aggregator does not know which lanes are rounded, so it reserves a float32 block for each request, and float32 lanes for each mask. With round trips that is
   the likely reason why segments of 64 lose. The round's geometry would need the rounded ranges, and the pool buffers of two sizes.
 - With segments of 32, decoding and adding take 33 of the aggregators' CPU-seconds, and decoding runs 18. One kernel for the first two, and F16C for runs, might halve both.
