@@ -12,7 +12,7 @@ use shardfold_core::protocol::hello::Hello;
 use tokio::sync::mpsc;
 
 use crate::output::Output;
-use crate::stream::{StreamReader, StreamWriter, register_socket};
+use crate::stream::{StreamReader, StreamWriter, clear_buffer, register_socket};
 use crate::stripe::{StripeReader, StripeWriter};
 
 const HEADER_BYTES: usize = size_of::<u32>();
@@ -67,8 +67,7 @@ impl FrameDecoder {
             }
         };
         self.filled_count = 0;
-        self.buffer.clear();
-        self.buffer.shrink_to(IDLE_BUFFER_BYTES);
+        clear_buffer(&mut self.buffer, IDLE_BUFFER_BYTES);
         result
     }
 }
@@ -271,6 +270,8 @@ impl FrameWriter {
 
     /// Appends a copy of `payload` to the queue, so that several small payloads share a record and a packet.
     pub fn queue_payload(&mut self, payload: &[u8]) {
+        // One allocation holds a whole write, so that no payload is copied again.
+        self.queue.reserve(self.stream.get_write_bytes().saturating_sub(self.queue.len()));
         self.queue.extend_from_slice(payload);
     }
 
@@ -303,8 +304,7 @@ impl FrameWriter {
             payload = self.write_some(payload, has_more)?;
         }
         self.sent_count = 0;
-        self.queue.clear();
-        self.queue.shrink_to(IDLE_BUFFER_BYTES);
+        clear_buffer(&mut self.queue, IDLE_BUFFER_BYTES);
         Ok(())
     }
 

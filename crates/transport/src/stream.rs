@@ -101,11 +101,17 @@ impl Backlog {
         self.consumed_count += byte_count;
         if self.consumed_count == self.bytes.len() {
             self.consumed_count = 0;
-            self.bytes.clear();
-            if self.bytes.capacity() > IDLE_BUFFER_BYTES {
-                self.bytes = Vec::new();
-            }
+            clear_buffer(&mut self.bytes, IDLE_BUFFER_BYTES);
         }
+    }
+}
+
+/// Empties `buffer`, and frees it if its capacity exceeds `max_idle_bytes`. It is never shrunk: glibc keeps a shrunk
+/// allocation in its own mapping, so each later use would cost `mremap` calls and a fault for each page.
+pub(crate) fn clear_buffer(buffer: &mut Vec<u8>, max_idle_bytes: usize) {
+    buffer.clear();
+    if buffer.capacity() > max_idle_bytes {
+        *buffer = Vec::new();
     }
 }
 
@@ -206,6 +212,10 @@ impl StreamWriter {
         self.socket.forget();
     }
 
+    pub fn get_write_bytes(&self) -> usize {
+        self.write_bytes
+    }
+
     pub fn set_write_bytes(&mut self, byte_count: usize) {
         self.write_bytes = byte_count.clamp(MAX_RECORD_BYTES, CIPHERTEXT_BUFFER_BYTES);
     }
@@ -255,6 +265,20 @@ impl StreamWriter {
         match socket.try_io(Interest::WRITABLE, || Ok(rustix::net::send(socket, bytes, flags)?)) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
             result => result,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_a_small_buffer_and_free_a_large_one() {
+        for (capacity, expected_capacity) in [(4096, 4096), (4097, 0)] {
+            let mut buffer = vec![7; capacity];
+            clear_buffer(&mut buffer, 4096);
+            assert_eq!((buffer.len(), buffer.capacity()), (0, expected_capacity));
         }
     }
 }
