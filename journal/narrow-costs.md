@@ -217,7 +217,9 @@ These are **simulated** periods in seconds, at full length with faults and compr
 | `production-rate`, `mxfp4` | 413, 406 | 385, 387 | | |
 | `production-rate`, `bf16` | 539, 529 | 526, 516 | | |
 | `production-rate`, `mxfp8`, 32 GB of disk | 432, 411, 409 | 404, 415, 421 | | |
+| `production-rate`, `mxfp8`, a disk of 2 GB/s | | 350, 334, 361 | | |
 | `production-fast`, `mxfp8`, which loses an aggregator | 522, 558, 531 | 508, 547, 534 | 531, 512, 538 | 515, 507, 541 |
+| That with a disk of 2 GB/s | | 459, 510, 494 | | |
 | `production-slow`, `mxfp8`, likewise, with a disk of 5 GB/s | 500, 518 | 502, 535 | | |
 
 **A narrow round of over 1,536 sites has a checkpoint for every 256.** That gains 6% with `mxfp8` and `mxfp4`, and 2% with `bf16`. The other rows differ by less than their seeds do. The price is that a lost aggregator
