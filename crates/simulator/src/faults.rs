@@ -426,7 +426,8 @@ impl Simulation {
             let request = Request::ExplainRound { round: simulation.history.get_last_round() };
             simulation.call_leader(Process::Operator, Identity::FIRST_OPERATOR, request, |simulation, response| {
                 let Some(Response::Explanation(explanation)) = response else { return };
-                let is_detected = explanation.findings.iter().any(|finding| finding.contains("common cause"));
+                let is_detected =
+                    explanation.measurements.findings.iter().any(|finding| finding.contains("common cause"));
                 simulation.statistics.overload_count += u64::from(is_detected);
             });
         });

@@ -90,7 +90,7 @@ fn describe_round(state: &ClusterState, summary: RoundSummary) -> Option<ListedR
         invited_sites: format_site_list(if view.kind == RoundKind::Average { &view.invited } else { &[] }),
         excluded: list_exclusions(&view),
         period_ms: divide_period(&view, previous_end_ms),
-        findings: explanation.findings,
+        findings: explanation.measurements.findings,
         last_offer_site: explanation.last_offer_site.map(|site| site.to_string()),
         outlier_sites: format_site_list(&outlier_sites),
         abort_reason: view.abort_reason,

@@ -8,9 +8,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, MAX_HISTORY_ROUND_COUNT, Round};
-use crate::ids::{NodeName, RoundId, SiteId, UnixMillis};
-use crate::protocol::report::TimeBreakdown;
-use crate::protocol::view::{Period, Straggler};
+use crate::ids::{RoundId, SiteId, UnixMillis};
+use crate::protocol::view::Measurements;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SiteActivity {
@@ -26,13 +25,8 @@ pub struct SiteActivity {
 pub struct RoundMeasurements {
     /// Tells the round from one with the same number in a merged log.
     pub ended_at_ms: Option<UnixMillis>,
-    pub findings: Vec<String>,
-    pub period: Option<Period>,
-    pub stragglers: Vec<Straggler>,
-    pub aggregators: Vec<(NodeName, TimeBreakdown)>,
-    pub received_bytes: u64,
-    pub resent_bytes: u64,
-    pub masked_bytes: u64,
+    #[serde(flatten)]
+    pub values: Measurements,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use super::period::measure_period;
 use crate::cluster::{ClusterState, Round, RoundMeasurements};
 use crate::ids::{NodeName, SiteId, UnixMillis};
 use crate::protocol::report::TimeBreakdown;
-use crate::protocol::view::{Explanation, Period, PeriodParts, QuorumView, RoundState};
+use crate::protocol::view::{Explanation, Measurements, Period, PeriodParts, QuorumView, RoundState};
 
 /// The most sites or aggregators in one list.
 pub(super) const LISTED_COUNT: usize = 10;
@@ -112,21 +112,15 @@ fn describe_period(period: &Period) -> [String; 2] {
 }
 
 fn build_explanation(round: &Round, measurements: Option<&RoundMeasurements>, now_ms: UnixMillis) -> Explanation {
-    let RoundMeasurements {
-        findings, period, stragglers, aggregators, received_bytes, resent_bytes, masked_bytes, ..
-    } = measurements.cloned().unwrap_or_default();
+    let mut measurements = measurements.map(|measured| measured.values.clone()).unwrap_or_default();
+    let period_findings = measurements.period.iter().flat_map(describe_period).collect();
+    measurements.findings = [list_logged_findings(round), period_findings, measurements.findings].concat();
     Explanation {
         round: round.shape.round,
         state: round.state,
         elapsed_ms: round.ended_at_ms.unwrap_or(now_ms).saturating_sub(round.opened_at_ms),
-        findings: [list_logged_findings(round), period.iter().flat_map(describe_period).collect(), findings].concat(),
         last_offer_site: find_last_offer(round),
-        period,
-        stragglers,
-        aggregators,
-        received_bytes,
-        resent_bytes,
-        masked_bytes,
+        measurements,
     }
 }
 
@@ -143,13 +137,14 @@ impl Leader {
             .or_else(|| self.observations.local.find_measurements(round))
             .or_else(|| state.observations.find_measurements(round));
         let mut explanation = build_explanation(round, measurements, self.clock.get_wall_time());
-        explanation.findings.extend(measurements.is_none().then(|| "No measurements of the round are kept.".into()));
+        if measurements.is_none() {
+            explanation.measurements.findings.push("No measurements of the round are kept.".into());
+        }
         explanation
     }
 
     pub(super) fn measure_round(&self, state: &ClusterState, live: &LiveState, round: &Round) -> RoundMeasurements {
-        let mut measured = RoundMeasurements {
-            ended_at_ms: round.ended_at_ms,
+        let mut measured = Measurements {
             period: measure_period(state, round, &live.site_times),
             stragglers: live.sites.list_stragglers(LISTED_COUNT),
             ..Default::default()
@@ -186,7 +181,7 @@ impl Leader {
         if live.invalidation_count > 0 {
             findings.push(format!("{} offers invalidated speculative passes.", live.invalidation_count));
         }
-        measured
+        RoundMeasurements { ended_at_ms: round.ended_at_ms, values: measured }
     }
 
     pub(super) fn list_current_waits(&self, live: &LiveState, round: &Round) -> Vec<String> {

@@ -253,10 +253,18 @@ pub struct Explanation {
     pub round: RoundId,
     pub state: RoundState,
     pub elapsed_ms: u64,
-    /// What the round is waiting for, or what it waited for longest. One sentence each.
-    pub findings: Vec<String>,
     /// The site that offered last, if that is known and every invited site was decided before the cutoff.
     pub last_offer_site: Option<SiteId>,
+    /// Its findings begin with those that the round's record tells.
+    #[serde(flatten)]
+    pub measurements: Measurements,
+}
+
+/// What a leader has measured of a round. The log stores it too.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Measurements {
+    /// What the round is waiting for, or what it waited for longest. One sentence each.
+    pub findings: Vec<String>,
     /// `None` unless the round has committed the updates of sites, and a leader has measured them.
     #[serde(default)]
     pub period: Option<Period>,
@@ -425,7 +433,7 @@ pub struct LiveRound {
     pub done_fraction: Option<f32>,
     /// The time that the offered updates still need at the current rate. `None` while the uploads stall.
     pub remaining_ms: Option<u64>,
-    /// What the round is waiting for, as in `Explanation::findings`.
+    /// What the round is waiting for, as in `Measurements::findings`.
     pub findings: Vec<String>,
     /// The events that have lowered `done_fraction`, as clauses.
     pub refold_causes: Vec<String>,

@@ -89,9 +89,9 @@ impl Timeline<'_> {
     async fn take_sample(&self, counters: &mut Counters) -> Result<Sample> {
         counters.update_counters(self.operator, None).await?;
         let usage = counters.compute_usage_since(self.start_counters);
-        let explanation = self.operator.explain_round(self.round).await?;
+        let measurements = self.operator.explain_round(self.round).await?.measurements;
         let [network_ms, resend_ms, site_ms, credit_ms, disk_ms, idle_ms] = std::array::from_fn(|index| {
-            explanation.aggregators.iter().map(|(_, times)| list_times(times)[index]).sum()
+            measurements.aggregators.iter().map(|(_, times)| list_times(times)[index]).sum()
         });
         let uploads = self.pool.get_upload_traffic().await?;
         Ok(Sample {
@@ -99,7 +99,7 @@ impl Timeline<'_> {
             download_bytes: self.pool.get_download_bytes().await?,
             sent_bytes: uploads.payload_bytes,
             sent_wire_bytes: uploads.wire_bytes,
-            resent_bytes: explanation.resent_bytes,
+            resent_bytes: measurements.resent_bytes,
             aggregator_written_bytes: usage.aggregator_written_bytes.unwrap_or_default(),
             aggregator_cpu_seconds: usage.aggregator_cpu_seconds.unwrap_or_default(),
             site_cpu_seconds: self.pool.read_cpu_seconds() - self.start_site_cpu_seconds,

@@ -119,16 +119,17 @@ pub fn format_round_list(rounds: &[RoundSummary]) -> String {
 pub fn format_explanation(explanation: &Explanation) -> String {
     let (state, elapsed) = (format_variant(&explanation.state), format_millis(explanation.elapsed_ms));
     let mut summary = format!("Round {}: {state} after {elapsed}", explanation.round);
+    let measurements = &explanation.measurements;
     // The counts are 0 also when this leader did not measure the round.
-    if explanation.received_bytes > 0 {
-        let [received, resent] = [explanation.received_bytes, explanation.resent_bytes].map(format_size);
+    if measurements.received_bytes > 0 {
+        let [received, resent] = [measurements.received_bytes, measurements.resent_bytes].map(format_size);
         summary += &format!("; received {received}, of which {resent} were resent");
     }
     let mut lines = vec![summary];
-    lines.extend(explanation.findings.iter().map(|finding| format!("- {}", sanitize_text(finding))));
-    lines.extend(format_stragglers(&explanation.stragglers));
-    if !explanation.aggregators.is_empty() {
-        let rows = explanation.aggregators.iter().map(|(name, times)| {
+    lines.extend(measurements.findings.iter().map(|finding| format!("- {}", sanitize_text(finding))));
+    lines.extend(format_stragglers(&measurements.stragglers));
+    if !measurements.aggregators.is_empty() {
+        let rows = measurements.aggregators.iter().map(|(name, times)| {
             let [network, resends, sites, credit, disk, idle] =
                 [times.network_ms, times.resend_ms, times.site_ms, times.credit_ms, times.disk_ms, times.idle_ms]
                     .map(format_millis);

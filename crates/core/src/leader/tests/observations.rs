@@ -54,7 +54,7 @@ fn log_no_observation_below_feature_version_7() {
     harness.count_entries_of_contacts(1);
     assert!(harness.fixture.state.observations.is_empty());
     assert!(harness.get_first_site().last_contact_at_ms.is_some());
-    assert!(!harness.explain_last_round().aggregators.is_empty());
+    assert!(!harness.explain_last_round().measurements.aggregators.is_empty());
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn divide_a_period_during_and_after_which_the_leader_changes() {
     let upload_ms = harness.fixture.get_round().ended_at_ms.unwrap() - offered_at_ms;
     let training_ms = offered_at_ms - started_at_ms - download_ms - 3000;
     let expected = PeriodParts { download_ms, training_ms, hashing_ms: 3000, upload_ms };
-    assert_eq!(explanation.period.map(|period| [period.mean, period.last]), Some([expected; 2]));
+    assert_eq!(explanation.measurements.period.map(|period| [period.mean, period.last]), Some([expected; 2]));
     harness.replace_leader();
     assert_eq!(harness.explain_last_round(), explanation);
 }
