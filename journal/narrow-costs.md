@@ -193,6 +193,16 @@ on the stack instead, and checked for aliasing after each row. The trajectories 
 
 In the profile it fell from 5.6 to 1.8 of about 80 CPU-seconds. Rounds in float32 use the same kernel.
 
+The `mxfp8` period of [Periods](#periods) ran on a quiet EPYC with AVX2, in three alternating and verified runs. The later build also had the two changes that are removed below.
+
+| | Period, s | Aggregators' CPU, s | Sites' CPU, s | Sent | Masked |
+|---|---|---|---|---|---|
+| bec95aa5 | 65.8, 60.5, 61.4 | 396, 359, 355 | 803, 790, 765 | 1.44, 1.41, 1.40 | 0.27 to 0.30 |
+| With the kernel | 59.6, 56.1, 59.9 | 338, 321, 329 | 843, 784, 796 | 1.43, 1.42, 1.42 | 0.28 to 0.29 |
+
+The medians fall by 3% for the period, from 10.0 to 9.7 minutes in production, and by 8% for the aggregators' CPU time. **Their CPU is still the limit of this run:** nothing arrives for 10 s,
+and from 15 to 55 s they use 6 to 7.4 of their 8 cores. Six minutes would leave them about 200 CPU-seconds. The rest of the profile is flat:
+
 | Also in that profile, CPU-seconds | | Outcome |
 |---|---|---|
 | Cache misses on the headers of narrow blocks and of masked lanes' batches | 2.0 | **No gain** from prefetching all of a job's inputs first: the time moved to the prefetches. Removed |
