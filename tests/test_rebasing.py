@@ -44,9 +44,8 @@ def upload_later_passes(cluster, workload, min_cohort=None, **options):
     """Returns the round, the frozen submit of LOST_SITE and the other submits."""
     round_number = cluster.open_round(pass_size=PASS_SIZE, **options)
     # A late offer discards speculative work, so all offers are logged before a block is complete.
-    offering = workload.start_submits(
-        cluster, round_number, max_rate=workload.get_rate(300), min_cohort=min_cohort
-    )
+    # At this rate, even an MXFP4 block takes minutes, so each site's next submit sends its whole update.
+    offering = workload.start_submits(cluster, round_number, max_rate="10B/s", min_cohort=min_cohort)
     cluster.wait_for_offers(round_number, offering)
     frozen = offering.pop(LOST_SITE)
     frozen.send_signal(signal.SIGSTOP)
