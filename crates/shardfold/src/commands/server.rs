@@ -80,7 +80,9 @@ fn initialize_logging(is_json: bool) {
 /// The hook prints no backtrace, whatever `RUST_BACKTRACE` is: resolving its symbols would exceed the memory limit.
 fn abort_on_panic() {
     std::panic::set_hook(Box::new(|information| {
-        eprintln!("thread '{}' {information}", std::thread::current().name().unwrap_or("<unnamed>"));
+        // `eprintln!` writes each argument separately, and the abort of a concurrent panic would truncate the message.
+        let message = format!("thread '{}' {information}\n", std::thread::current().name().unwrap_or("<unnamed>"));
+        eprint!("{message}");
         std::process::abort();
     }));
 }
