@@ -8,7 +8,7 @@ use shardfold_core::geometry::VectorSpec;
 use shardfold_core::ids::SiteId;
 use shardfold_core::layout::{LaneType, Segment};
 use shardfold_core::settings::SpoolPolicy;
-use shardfold_core::update_kind::UpdateDtype;
+use shardfold_core::update_kind::{UpdateDtype, UpdateKind};
 use shardfold_simulator::predict::{Costs, Hardware, Prediction, Scenario, predict_round};
 use shardfold_simulator::values::Distribution;
 use shardfold_simulator::workload::{NodeFault, SiteFault, SitePlan};
@@ -69,6 +69,7 @@ fn build_scenario(spool_policy: SpoolPolicy, disk_rate: u64, change: fn(usize, &
         sites: (0..256).map(build_site).collect(),
         seed: 0,
         distribution: Distribution::Weights,
+        update_kind: UpdateKind::Weights,
         update_dtype: UpdateDtype::F32,
         node_faults: Vec::new(),
         site_timeout: Duration::from_secs(3),
@@ -291,8 +292,8 @@ fn keep_summaries_in_the_space_that_later_checkpoints_have_reserved() {
 }
 
 /// The links' rates are in float32 bytes in both rounds, and the disk limits the one with short segments.
-#[test]
-fn write_fewer_summaries_in_a_large_narrow_round() {
+/// The disk holds `disk_update_count` updates, which is 4 times as many of an aggregator's shares.
+fn build_large_delta_scenario(disk_update_count: u64) -> Scenario {
     let mut scenario = build_scenario(SpoolPolicy::None, 1_500_000, |_, _| {});
     let build_site = |index: usize| {
         let fault = (index % 100 == 50).then(|| build_dropout(0.01 + 0.2 * scatter_index(index / 100)));
@@ -301,8 +302,24 @@ fn write_fewer_summaries_in_a_large_narrow_round() {
     scenario.sites = (0..1024).map(build_site).collect();
     (scenario.distribution, scenario.vector.segments[0].lane_count) = (Distribution::Deltas, UPDATE_BYTES / 16);
     scenario.hardware.limits.upload_connection_limit = 2000;
-    scenario.hardware.disk_bytes = 200 * UPDATE_BYTES / 16;
+    scenario.hardware.disk_bytes = disk_update_count * UPDATE_BYTES / 16;
+    Scenario { update_kind: UpdateKind::Deltas, ..scenario }
+}
 
+#[test]
+fn write_fewer_summaries_of_float32_deltas_on_a_small_disk() {
+    let scenario = build_large_delta_scenario(19);
+    let [weights, deltas] = [UpdateKind::Weights, UpdateKind::Deltas]
+        .map(|update_kind| predict_round(&Scenario { update_kind, ..scenario.clone() }));
+    let [weight_seconds, delta_seconds] =
+        [&weights, &deltas].map(|round| round.round_seconds.expect("the round commits"));
+    let written_ratio = deltas.written_bytes_per_accepted_byte / weights.written_bytes_per_accepted_byte;
+    assert!(delta_seconds < 0.9 * weight_seconds && written_ratio < 0.8, "{weights:?} {deltas:?}");
+}
+
+#[test]
+fn write_fewer_summaries_in_a_large_narrow_round() {
+    let scenario = build_large_delta_scenario(200);
     let [wide, narrow] = [UpdateDtype::F32, UpdateDtype::Mxfp8]
         .map(|update_dtype| predict_round(&Scenario { update_dtype, ..scenario.clone() }));
     let [wide_seconds, narrow_seconds] = [&wide, &narrow].map(|round| round.round_seconds.expect("the round commits"));

@@ -8,13 +8,15 @@ use super::Limits;
 use crate::chain::{Group, Member, Members, Offer, Pass, RoundShape, build_chain};
 use crate::ids::SiteId;
 use crate::protocol::assignment::RoundAssignment;
+use crate::rebase::SUMMARY_LANE_BYTES;
 use crate::statistics::Statistic;
 use crate::sum_name::SumName;
-use crate::update_kind::UpdateDtype;
+use crate::update_kind::{UpdateDtype, UpdateKind};
 
 /// About this many sites form a segment. A dropout makes the others resend, and a summary takes 1.25 inputs' space.
 pub(super) const SEGMENT_SITE_COUNT: usize = 16;
-/// A summary takes the same disk and CPU time for narrow updates, whereas resends shrink. journal/narrow-costs.md has each size's period.
+/// For deltas, whose summaries cost more than those of weights, and as much if the updates are narrow.
+/// journal/summary-space.md and journal/narrow-costs.md have each size's period.
 const LONG_SEGMENT_SITE_COUNT: usize = 32;
 /// A round has at least this many long segments, because the earliest ones mask most of their lanes.
 const MIN_LONG_SEGMENT_COUNT: usize = 16;
@@ -86,7 +88,7 @@ pub(super) struct Chain {
     pub max_segment_size: usize,
     /// How many sites' unrounded shares fit in the disk space.
     pub disk_share_count: u64,
-    /// It is chosen at the first offer, which shows the round's `UpdateDtype`.
+    /// It is chosen at the first offer, which shows the round's `UpdateKind` and `UpdateDtype`.
     target_segment_size: Option<usize>,
     group_indexes: HashMap<SumName, u32>,
     /// While there are suspects: the names and segments of the chain that contains them.
@@ -96,10 +98,16 @@ pub(super) struct Chain {
     is_merged: bool,
 }
 
-/// A disk that can spool all inputs needs few summaries, so it gains nothing from long segments.
-fn choose_segment_size(update_dtype: UpdateDtype, site_count: usize, disk_share_count: u64, limits: &Limits) -> usize {
-    let is_long = !update_dtype.is_f32()
-        && site_count as f64 * update_dtype.get_encoded_fraction() > disk_share_count as f64
+/// Segments of deltas are long if `disk_share_count` is below what the round needs with short ones.
+fn choose_segment_size(offer: &Offer, site_count: usize, disk_share_count: u64, limits: &Limits) -> usize {
+    let needed_shares_per_site = match (offer.update_dtype, offer.updates) {
+        // The summaries of short segments. A larger disk would spool inputs in the space that long segments free.
+        (UpdateDtype::F32, Some(UpdateKind::Deltas)) => SUMMARY_LANE_BYTES as f64 / (4 * SEGMENT_SITE_COUNT) as f64,
+        (UpdateDtype::F32, _) => 0.0,
+        // All inputs, which then need few summaries.
+        (update_dtype, _) => update_dtype.get_encoded_fraction(),
+    };
+    let is_long = site_count as f64 * needed_shares_per_site > disk_share_count as f64
         && site_count >= MIN_LONG_SEGMENT_COUNT * LONG_SEGMENT_SITE_COUNT
         && limits.memory_block_count >= MIN_LONG_ROW_COUNT * LONG_SEGMENT_SITE_COUNT;
     if is_long { LONG_SEGMENT_SITE_COUNT } else { SEGMENT_SITE_COUNT }
@@ -139,8 +147,7 @@ impl Chain {
         self.undecided_count = assignment.undecided_groups.iter().map(|&(_, count)| count as usize).sum();
         let site_count = members.len() + self.undecided_count;
         self.target_segment_size = self.target_segment_size.or_else(|| {
-            let update_dtype = members.values().next()?.offer.update_dtype;
-            Some(choose_segment_size(update_dtype, site_count, self.disk_share_count, limits))
+            Some(choose_segment_size(&members.values().next()?.offer, site_count, self.disk_share_count, limits))
         });
         self.is_merged |= site_count >= MIN_MERGED_SITE_COUNT;
         if self.is_merged {
@@ -358,14 +365,18 @@ mod tests {
     use crate::settings::SpoolPolicy;
 
     #[test]
-    fn lengthen_the_segments_of_large_narrow_rounds_that_exceed_the_disk() {
-        for (dtype, site_count, memory_block_count, disk_share_count, expected) in [
-            (UpdateDtype::F32, 2048, 20_000, 200, 16),
-            (UpdateDtype::BF16, 2048, 20_000, 600, 32),
-            (UpdateDtype::Mxfp8, 2048, 20_000, 600, 16),
-            (UpdateDtype::Mxfp8, 512, 1024, 100, 32),
-            (UpdateDtype::Mxfp8, 511, 1024, 100, 16),
-            (UpdateDtype::Mxfp8, 512, 1023, 100, 16),
+    fn lengthen_the_segments_of_large_rounds_of_deltas_that_exceed_the_disk() {
+        let (weights, deltas) = (Some(UpdateKind::Weights), Some(UpdateKind::Deltas));
+        for (updates, update_dtype, site_count, memory_block_count, disk_share_count, expected) in [
+            (None, UpdateDtype::F32, 2048, 20_000, 100, 16),
+            (weights, UpdateDtype::F32, 2048, 20_000, 100, 16),
+            (deltas, UpdateDtype::F32, 2048, 20_000, 159, 32),
+            (deltas, UpdateDtype::F32, 2048, 20_000, 160, 16),
+            (None, UpdateDtype::BF16, 2048, 20_000, 600, 32),
+            (deltas, UpdateDtype::Mxfp8, 2048, 20_000, 600, 16),
+            (deltas, UpdateDtype::Mxfp8, 512, 1024, 100, 32),
+            (deltas, UpdateDtype::Mxfp8, 511, 1024, 100, 16),
+            (deltas, UpdateDtype::Mxfp8, 512, 1023, 100, 16),
         ] {
             let limits = Limits {
                 memory_block_count,
@@ -378,8 +389,9 @@ mod tests {
                 spool_policy: SpoolPolicy::Adaptive,
                 max_ingress: None,
             };
-            let size = choose_segment_size(dtype, site_count, disk_share_count, &limits);
-            assert_eq!(size, expected, "{dtype}: site_count={site_count} {limits:?}");
+            let offer = Offer { updates, update_dtype, ..Offer::default() };
+            let size = choose_segment_size(&offer, site_count, disk_share_count, &limits);
+            assert_eq!(size, expected, "{updates:?} {update_dtype}: site_count={site_count} {limits:?}");
         }
     }
 }

@@ -70,9 +70,13 @@ pub struct RoundArguments {
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with = "download")]
     pub training_time: Option<Duration>,
     /// In a period, checksum the updates beforehand. This leaves out a real cost, where the sites' cores are too few
+    // It spares the sites' cores a BLAKE3 pass. It is off because real sites hash in each period. Turn it on if
+    // `site_cpu_seconds` shows that the sites limit the period. See journal/synthetic-sites.md.
     #[arg(long, requires = "training_time")]
     pub untimed_checksum: bool,
     /// Write each site's update to a file in this directory, and read it with a cold page cache
+    // It adds the sites' disk reads to the timed work. It is off because the files need the space of two rounds' updates,
+    // and all sites would share one disk. Turn it on to time a few sites' reads. See journal/client-file-io.md.
     #[arg(long = "update-files", value_name = "DIR")]
     pub update_directory: Option<PathBuf>,
     /// Transfer without compression

@@ -134,6 +134,7 @@ impl<'a> Driver<'a> {
             distribution: workload.distribution,
             is_checksum_timed: is_period && !self.arguments.rounds.untimed_checksum,
             is_uncompressed,
+            update_kind: workload.get_update_kind(),
             update_dtype: self.arguments.workload.update_dtype,
             result_dtype: self.arguments.workload.result_dtype,
             update_directory: self.arguments.rounds.update_directory.clone(),
@@ -241,8 +242,6 @@ impl<'a> Driver<'a> {
         base: Option<RoundId>,
     ) -> Result<RoundView> {
         let max_staleness = base.map_or(0, |_| self.arguments.workload.max_staleness);
-        let update_dtype = self.arguments.workload.update_dtype;
-        let is_delta = max_staleness > 0 || !update_dtype.is_f32();
         let options = RoundOptions {
             sites: Some((1..=site_count).map(SiteId).collect()),
             cutoff_ms: cutoff.as_millis() as u64,
@@ -250,8 +249,8 @@ impl<'a> Driver<'a> {
             min_sites: 1,
             base,
             pass_size: self.arguments.rounds.pass_size,
-            updates: Some(if is_delta { UpdateKind::Deltas } else { UpdateKind::Weights }),
-            update_dtype,
+            updates: Some(self.arguments.workload.get_update_kind()),
+            update_dtype: self.arguments.workload.update_dtype,
             result_dtype: self.arguments.workload.result_dtype,
             max_staleness,
             is_optimizer_disabled: true,

@@ -105,6 +105,7 @@ pub struct SyntheticSite {
     profile: Profile,
     pub client: Client,
     is_uncompressed: bool,
+    update_kind: UpdateKind,
     update_dtype: UpdateDtype,
     result_dtype: ResultDtype,
     has_caches: bool,
@@ -171,12 +172,13 @@ impl SyntheticSite {
         let progress: [Progress; 2] = Default::default();
         let (fault, round_end) = (Mutex::new(plan.fault), OnceLock::new());
         let source = Arc::new(FaultySource { source, progress: progress[0].clone(), fault, round_end });
-        let Preparation { is_uncompressed, update_dtype, result_dtype, has_caches, .. } = *preparation;
+        let Preparation { is_uncompressed, update_kind, update_dtype, result_dtype, has_caches, .. } = *preparation;
         Self {
             plan,
             profile,
             client,
             is_uncompressed,
+            update_kind,
             update_dtype,
             result_dtype,
             has_caches,
@@ -282,12 +284,11 @@ impl SyntheticSite {
         // A site that is still downloading the base cannot code its upload against it, nor can any against a rounded one.
         let is_base_usable = self.result_dtype.is_f32() && period.is_some_and(|period| period.max_staleness == 0);
         let references = self.references.clone().filter(|_| is_base_usable);
-        let is_delta = !self.update_dtype.is_f32() || period.is_some_and(|period| period.max_staleness > 0);
         let [options, resumed_options] = (self.progress.clone()).map(|progress| SubmitOptions {
             is_uncompressed: self.is_uncompressed,
             max_rate: self.plan.uplink,
             base: period.map(|period| period.oldest_base),
-            updates: is_delta.then_some(UpdateKind::Deltas),
+            updates: Some(self.update_kind).filter(|&kind| kind == UpdateKind::Deltas),
             reference: references.clone().map(|references| Update::Source(references.base)),
             progress,
             ..Default::default()

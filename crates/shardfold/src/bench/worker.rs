@@ -19,7 +19,7 @@ use shardfold_client::{Client, Update};
 use shardfold_config::Profile;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::{RoundId, SiteId};
-use shardfold_core::update_kind::{ResultDtype, UpdateDtype};
+use shardfold_core::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
 use shardfold_simulator::values::{Distribution, MODEL_SITE};
 use shardfold_simulator::workload::{SiteFault, SitePlan};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -77,6 +77,7 @@ pub struct Preparation {
     /// Whether the sites checksum their updates in the round, instead of now.
     pub is_checksum_timed: bool,
     pub is_uncompressed: bool,
+    pub update_kind: UpdateKind,
     pub update_dtype: UpdateDtype,
     pub result_dtype: ResultDtype,
     pub has_caches: bool,

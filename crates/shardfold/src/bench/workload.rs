@@ -12,7 +12,7 @@ use shardfold_config::{MAX_SITE_COUNT, parse_duration, parse_rate};
 use shardfold_core::arithmetic::MAX_WEIGHT;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::ids::SiteId;
-use shardfold_core::update_kind::{ResultDtype, UpdateDtype};
+use shardfold_core::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
 use shardfold_simulator::values::{Distribution, mix_seeds};
 use shardfold_simulator::workload::{NodeFault, SiteFault, SitePlan};
 
@@ -99,6 +99,13 @@ fn parse_factor(text: &str) -> std::result::Result<f64, &'static str> {
 }
 
 impl Workload {
+    /// Returns what the rounds take. Narrow and stale updates are deltas, whatever their values.
+    pub fn get_update_kind(&self) -> UpdateKind {
+        let is_delta =
+            self.distribution == Distribution::Deltas || !self.update_dtype.is_f32() || self.max_staleness > 0;
+        if is_delta { UpdateKind::Deltas } else { UpdateKind::Weights }
+    }
+
     pub fn check_fault_counts(&self) -> Result<()> {
         let [stall_count, restart_count, dropout_count, absent_count] = self.get_fault_counts();
         let lost_count = dropout_count + absent_count;

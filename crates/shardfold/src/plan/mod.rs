@@ -204,6 +204,7 @@ impl PlanArguments {
             seed: self.sites.get_data_seed(0),
             vector,
             distribution: self.sites.distribution,
+            update_kind: self.sites.get_update_kind(),
             update_dtype: self.sites.update_dtype,
             hardware: Hardware {
                 ingress_rates: self.list_rates(link_rate),

@@ -107,7 +107,7 @@ pub(super) fn reduce_scenario(scenario: &Scenario, original: &Scenario) -> (Conf
     config.round_options.deadline_ms = config.round_options.cutoff_ms + UNREACHED_DEADLINE_MS;
     config.round_options.pass_size = scenario.pass_size;
     config.round_options.update_dtype = scenario.update_dtype;
-    config.round_options.updates = (!scenario.update_dtype.is_f32()).then_some(UpdateKind::Deltas);
+    config.round_options.updates = Some(scenario.update_kind).filter(|&kind| kind == UpdateKind::Deltas);
     let (plans, distribution) = (sites.clone(), scenario.distribution);
     (
         config,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use shardfold_core::fold::Limits;
 use shardfold_core::geometry::VectorSpec;
-use shardfold_core::update_kind::UpdateDtype;
+use shardfold_core::update_kind::{UpdateDtype, UpdateKind};
 
 use crate::costs::Costs;
 use crate::values::Distribution;
@@ -21,7 +21,9 @@ pub struct Scenario {
     pub seed: u64,
     pub vector: VectorSpec,
     pub distribution: Distribution,
-    /// It sets the size of segments and of spooled inputs. The caller scales the links' rates.
+    /// It sets the size of segments. A narrow `update_dtype` needs `Deltas`.
+    pub update_kind: UpdateKind,
+    /// It sets the size of spooled inputs. The caller scales the links' rates.
     pub update_dtype: UpdateDtype,
     pub hardware: Hardware,
     /// In ID order.
