@@ -62,7 +62,8 @@ def cluster(start_cluster, workloads):
     cluster = start_cluster(workloads[1].model_path, [1, 2, 3], **options)
     for workload in workloads.values():
         cluster.run_round(workload.paths, workload.weights)
-    wait_for_cold_copies(cluster, 3, 2)
+    for round_number in range(1, 5):
+        wait_for_cold_copies(cluster, round_number, 2)
     return cluster
 
 
