@@ -19,6 +19,8 @@ pub struct Costs {
     pub handshake: f64,
     /// CPU time for a byte that is written to or read from the disk.
     pub disk_byte: f64,
+    /// CPU time for a written byte of a summary, to encode it and later to decode and rebase it.
+    pub summary_byte: f64,
     /// CPU time for a read or write.
     pub disk_call: f64,
     /// Disk time for a read or write, besides its transfer.
@@ -53,6 +55,7 @@ impl Simulation {
             block: costs.block * merge_count,
             handshake: costs.handshake,
             disk_byte: costs.disk_byte * byte_scale,
+            summary_byte: costs.summary_byte * byte_scale,
             disk_call: costs.disk_call * merge_count,
             disk_operation: costs.disk_operation * merge_count,
         }

@@ -190,6 +190,9 @@ impl Simulation {
                 let file = fold.log_files.entry(address.file).or_default().clone();
                 let byte_count: usize = buffers.iter().map(|(_, buffer)| buffer.get_bytes().len()).sum();
                 let scale = if has_summaries { self.get_summary_scale() } else { self.get_input_scale() };
+                if has_summaries {
+                    self.reserve_cpu_time(index, self.get_scaled_costs().summary_byte * byte_count as f64 * scale);
+                }
                 self.schedule_write(index, (byte_count as f64 * scale).round() as usize, move |simulation| {
                     let is_written = !simulation.draw_fault(simulation.config.disk_error_probability);
                     for (offset, buffer) in buffers.into_iter().filter(|_| is_written) {

@@ -13,14 +13,15 @@ pub const COSTS: Costs = Costs {
     block: 20e-6,
     handshake: 1e-3,
     disk_byte: 0.5e-9,
+    summary_byte: 4e-9,
     disk_call: 30e-6,
     disk_operation: 0.0,
 };
 /// CPU-seconds to decompress a payload byte, and to serve a wire byte.
 const DECODED_BYTE_COST: f64 = 0.6e-9;
 const SERVED_BYTE_COST: f64 = 0.3e-9;
-/// The part of a received byte's CPU time that a narrow update saves on the wire, less its decoding.
-const WIRE_COST_FRACTION: f64 = 0.3;
+/// The part of a received byte's CPU time that a narrow update saves on the wire and in memory, less its decoding.
+const WIRE_COST_FRACTION: f64 = 0.5;
 /// Downloads compete with uploads, and get at most this fraction of the cores.
 const MAX_DOWNLOAD_CORE_FRACTION: f64 = 0.5;
 /// The fraction of a result that a site with a cache still downloads from the aggregators.
