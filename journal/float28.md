@@ -54,9 +54,9 @@ None of these was timed by itself in a period. The figures are the CPU-seconds t
 | Words are built and decoded in a thread's buffers, one summary at a time, in the codec's bit order | Part of 17 in copies and 16 in the allocator |
 | A branch with two leaves is neither split nor merged. Planes decoded at 6.0 to 7.9 GB/s, against 4.2 to 8.1 on a loaded core | Part of 16 |
 
-## Result
+## First runs
 
-**The period of the new default was not measured on an idle host.** These are single runs of the command above, all verified. The host kept the machine's CPUs waiting in four of
+These are single runs of the command above, all verified. The host kept the machine's CPUs waiting in four of
 the five, and the first, second and fourth also waited for the disk. Such waits had turned the raw run's 96 s into 109 s before, so these runs show neither a gain nor a loss.
 
 | Run | Seconds of waiting for the host's CPUs | Period | Aggregator CPU-seconds per GB | Sent | Upload's wire fraction | Written |
@@ -67,7 +67,7 @@ the five, and the first, second and fourth also waited for the disk. Such waits 
 | Deltas | 146 | 123.5 s | 2.14 | 1.32 | 0.89 | 0.081 |
 | Deltas with segments of 32 | 1 | 98.1 s | 1.76 | 1.40 | 0.88 | 0.055 |
 
-In the last run, a full ingress of 5.8 GB/s carried up to 7.1 GB/s of updates on 6.7 cores. The raw run's carried 5.7 to 5.8 GB/s on 6.0 to 7.0. No variant became the default.
+In the last run, a full ingress of 5.8 GB/s carried up to 7.1 GB/s of updates on 6.7 cores. The raw run's carried 5.7 to 5.8 GB/s on 6.0 to 7.0. [Segments of 32](summary-space.md#segments-of-32-for-float32-deltas) later became the default for deltas.
 Urgent passes let all sites start within 63 s, and only 255 were accepted after 126 s. In the simulator they gained nothing for two seeds (84.9 and 84.6 s against 84.8 and 84.0 s).
 
 Rounds on loopback without limits, one run each on the idle host, with two aggregators of 256 MB on the sites' cores:
@@ -78,9 +78,29 @@ Rounds on loopback without limits, one run each on the idle host, with two aggre
 | The same with weights | 14.5 s | 12.5 s | 32.8, 21.3 | 21.4, 25.1 |
 | 1,800 x 12 MB of weights, 8 cores | 8.6 s | 7.3 s | 35.0, 25.2 | 22.6, 26.1 |
 
+## The codec by itself
+
+One build of bec95aa5 with a temporary switch, in alternating runs of `production-rate --update-size 192MB --seed 9127` on the idle EPYC, two each, all verified:
+
+| | Period, s | Aggregators' CPU, s | Sites' CPU, s | Upload's wire fraction |
+|---|---|---|---|---|
+| Without Float28 | 95.3, 94.3 | 585, 584 | 1,278, 1,254 | 0.98 |
+| With it | 93.7, 93.9 | 574, 583 | 1,248, 1,243 | 0.88 |
+
+**It stays:** it saves a tenth of the upload's bytes for no CPU time at either end. Its 1% of the period is within the spread of two runs, because the CPU and not the link limits this one.
+
+A wrong guess was that it caused the sites' higher CPU time in `few-large` and `many-small`. Their default values are wide noise, which it does not shorten, and an idle aggregator behind a fast link
+does not ask for it. These are the sites' CPU-seconds in three alternating runs on six cores of a busy machine:
+
+| Wide noise | 0.6.0 | bec95aa5 | That with `--no-compression` |
+|---|---|---|---|
+| 100 x 100 MB | 4.3 to 5.1 | 5.5 to 6.3 | 5.4 to 5.9 |
+| 1,200 x 6 MB | 7.4 to 10.5 | 8.6 to 9.1 | 6.9 to 8.4 |
+
+The first row's increase remains without any codec. Its likely cause is that [sites now check what they send](upload-hashing.md#the-site-checks-what-it-sends), which was not timed apart; the aggregators fell from 7.8 to 9.3 CPU-seconds to 5.9 to 7.4.
+In the second row, turning off only Float28 changed nothing beyond the noise (four runs each).
+
 ## Untried
 
-- **Segments of 32 for float32 deltas**, against a control on an idle host. The run above scales to 16.0 minutes, where segments of 16 took about 18 before this codec. The fold cannot tell
-  deltas from weights when it cuts its first segments, so it would need the round's kind or the last round's masks.
 - Float28 for masked lanes, which are a fifth of the bytes of deltas, and for downloads that a busy site takes raw.
 - Wake-ups take 27 CPU-seconds. On loopback the sender pays for the reader's, so a threshold on a site's download sockets might save a third of them.

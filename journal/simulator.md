@@ -169,3 +169,18 @@ The CPU's rate includes about 6% for changes that the profile preceded. Blocks w
 The error on an idle host is therefore unknown. The model has no limit on the sites' CPU and no CPU cost for a summary beyond its disk bytes, so it is probably too low, most of all for deltas.
 
 The cause "aggregator memory" is now removed with 16 times the memory. A round at 3.8 times its bound gained under 4% from 4 times, so `plan` named the ingress.
+
+## The cost of a summary
+
+On an idle host, the costs above were 10% too low for segments of 16, and right for segments of 32. A written byte of a summary now costs 4 ns, for its encoding, decoding and rebase.
+A narrow update saves half of a received byte's cost in proportion to its size, instead of 0.3. **All rows were fitted, so none tests the model.**
+
+| `production-rate --update-size 192MB --seed 9127`, seconds | Measured, two or three runs | Before | 4 ns | 7 ns, and a `--thread-rate` of 1,450 MB/s | **4 ns, and half** |
+|---|---|---|---|---|---|
+| Weights | 93.7, 93.9 | 84.8 | 93.1 | 96.9 | 93.1 |
+| Deltas, segments of 16 | 102.3, 105.7 | 93.0 | 104.5 | 110.1 | |
+| Deltas, segments of 32 | 95.1, 97.4 | 94.0 | 97.8 | 102.4 | 97.8 |
+| `mxfp8` | 56.1 to 59.9 | 64.2 | 69.1 | 68.1 | 61.6 |
+
+A lower `--thread-rate` alone did not fit: 1,000 MB/s gave 87.4 s for weights, because compression backs off first, and 72.7 s for `mxfp8`.
+The model now predicts 890 s at full length with 48 GB of disk, and 1,481 s for `production-slow --faults`.

@@ -123,3 +123,22 @@ CPU-seconds of the sites in `production-rate --update-size 192MB --seed 9127` on
 
 **Untried:** downloads are unchanged. A connection reads into 132 KiB of its own, and waits for the rate limit between that read and the decryption, so the bytes may leave the cache.
 On processors that use *ring*, each record is also copied once, because it works only in place.
+
+## A send queue that was remapped for each write
+
+A connection queues masked lanes and narrow blocks until they fill a write of 128 KiB, and then shrank that queue to 4 KiB. Once the queue had crossed glibc's `mmap` threshold, it stayed in its
+own mapping, because `realloc` shrinks such an allocation with `mremap`. Each later write then cost several `mremap` calls and a fault for each page. The queue is now freed, and allocated at the size of a write.
+
+A flat profile had shown only page zeroing, copies and spin locks. Call stacks put 1,940 of the sites' 9,650 samples into the queue's growth, its faults and `mremap`. Afterwards no sample is in `mremap`.
+
+```sh
+shardfold bench --workload production-rate --seed 9127 --sites 576 --update-size 32MB --slices 16 --max-ingress 4Gbit/s --max-egress 4Gbit/s \
+  --ready-spread 2s --aggregator-cores 0-1 --site-cores 2-5 --thread-count 1 --coordinators 1 --disk-limit 2GB
+```
+
+| Sites' CPU-seconds, three alternating runs on a busy machine | Before | After |
+|---|---|---|
+| Weights | 56.8, 59.6, 50.3 | 45.7, 48.5, 49.3 |
+| `mxfp8` deltas with BF16 results | 28.4, 32.5, 29.7 | 27.2, 29.5, 29.0 |
+
+The load changed between these runs, and sites spend spare time on compression.

@@ -86,6 +86,20 @@ machine with 32 AMD EPYC cores, on loopback. The later one has the first rule **
 
 The site timeout of such a run counts twice as much as at full length, and so does this gain.
 
+## Limits that change nothing
+
+Simulated periods of weights at bec95aa5, with compression, `plan`'s CPU costs and 48 GB of disk, for three seeds:
+
+| Change | Seconds |
+|---|---|
+| None | 796, 822, 810 |
+| A sender limit of at most 400; 300; 240 | 793, 826, 808; 810, 819, 828; 800, 819, 834 |
+| Passes are urgent at 0.5; at 1.0 of the remaining time | 796, 822, 810; 796, 822, 810 |
+| Rebasing while 0.25; 1.0 drops are expected | 794, 821, 816; 798, 818, 815 |
+
+In the timeline of a tenth of the length, the cores are 93 to 100% busy from 15 to 75 s of 85, and a CPU-bound aggregator has no urgent passes. Its ingress is empty for the first 10 s, although the
+first site offers within 5 s, because a segment needs all of its sites: that is [the pipeline's latency](#the-start-cannot-be-halved), and no timer.
+
 ## A small disk
 
 With 32 GB the period takes 943 s and sends 1.21, against 880 s and 1.14 with 48 GB. The sums of passes that begin their rebases evict the last pass's summaries whole. Passes without

@@ -107,9 +107,45 @@ All are simulated as above, with space and compression.
 
 A wrong guess was that the reserve for a lost aggregator took most of the small disk. It was a seventh.
 
+## Segments of 32 for float32 deltas
+
+**Decision:** segments have 32 sites if the first offer declares deltas, and the disk cannot hold the uncompressed summaries of all segments of 16.
+
+One build of bec95aa5 with a temporary switch, in alternating runs of `production-rate --update-size 192MB --seed 9127 --values deltas` on the idle EPYC, two each, all verified:
+
+| Sites in a segment | Period, s | Aggregators' CPU, s | Sent | Written |
+|---|---|---|---|---|
+| 16 | 102.3, 105.7 | 663, 658 | 1.33, 1.32 | 0.081 |
+| **32** | **97.4, 95.1** | 604, 596 | 1.40, 1.39 | 0.055 |
+
+The following periods are **simulated** at full length, in seconds, one figure for each seed. The model did not yet [charge a summary's CPU time](simulator.md#the-cost-of-a-summary),
+so it understates the gain: it gave 93.0 and 94.0 s for the two rows above.
+
+| Workload | Disk | 16 | 32 | Chosen |
+|---|---|---|---|---|
+| `production-rate`, deltas | 32 GB | 952, 978 | 933, 937 | 32 |
+| | 48 GB | 908, 921, 931 | 915, 910, 911 | 32 |
+| `production-fast --faults`, deltas | 120 GB | 915, 928 | 918, 941 | 32 |
+| | 240 GB | 906, 931 | 978, 978 | 16 |
+| The same with `--spool-limit 0B` | 240 GB | | 926, 946 | |
+| `production-slow --faults`, deltas | 2 TB | 1,320, 1,350 | 1,437, 1,424 | 16 |
+| `production-rate`, weights | 48 GB | 796, 822, 810 | 859, 842, 884 | 16 |
+
+The first rule was that of narrow rounds: long segments unless the disk holds all inputs. It lost 6% with 240 GB, because the space that the summaries no longer reserved went to inputs,
+on a disk of 0.5 GB/s. Weights send 1.24 instead of 1.14 with long segments; they were not timed on real processes beside a control.
+
+| Mixed sizes, `production-rate` with 48 GB and 57 groups | Seconds |
+|---|---|
+| Deltas: 32, but 16 in the first 8 groups; in the last 8; in the first 16 and the last 4 | 913, 882, 945; 887, 908, 907; 914, 894, 917 |
+| Weights: 32, but 16 in the first 24 and the last 8 groups | 820, 823, 817 |
+| Weights: 16, but 32 in the last 8 groups; in the last 20 | 831, 815, 823; 826, 811, 863 |
+| Weights: 16, but 8 in the last 6 groups | 886, 855, 887 |
+
+None differs from its uniform size by more than the seeds do, except the last, which loses.
+
 ## Untried
 
-- **Too many sites send.** 500 to 880 did in these runs, where 300 fill the ingress. That doubles the summaries in flight, and the last four passes end together: their rebases take the last 70 s at the disk's limit.
+- **Too many sites send,** although [a lower limit gains nothing](start-and-tail.md#limits-that-change-nothing). 500 to 880 did in these runs, where 300 fill the ingress. That doubles the summaries in flight, and the last four passes end together: their rebases take the last 70 s at the disk's limit.
 - Summaries stay until their checkpoint is accepted, although a sealed pass behind sealed passes rarely needs them.
 - Eviction discards a checkpoint's summaries whole, because their checksums cover whole slices.
 - Noise misses the one-block limit by 0.1 bytes a lane. Compression could also be skipped on a disk that has both time and space.
