@@ -98,7 +98,7 @@ does not ask for it. These are the sites' CPU-seconds in three alternating runs 
 | 1,200 x 6 MB | 7.4 to 10.5 | 8.6 to 9.1 | 6.9 to 8.4 |
 
 The first row's increase remains without any codec. Its likely cause is that [sites now check what they send](upload-hashing.md#the-site-checks-what-it-sends), which was not timed apart; the aggregators fell from 7.8 to 9.3 CPU-seconds to 5.9 to 7.4.
-In the second row, turning off only Float28 changed nothing beyond the noise (four runs each).
+In the second row, turning off only Float28 changed nothing beyond the noise (four runs each, of a build without LTO).
 
 ## Untried
 

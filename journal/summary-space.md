@@ -141,7 +141,7 @@ on a disk of 0.5 GB/s. Weights send 1.24 instead of 1.14 with long segments; the
 | Weights: 16, but 32 in the last 8 groups; in the last 20 | 831, 815, 823; 826, 811, 863 |
 | Weights: 16, but 8 in the last 6 groups | 886, 855, 887 |
 
-None differs from its uniform size by more than the seeds do, except the last, which loses.
+None beats the better uniform size by more than the seeds differ.
 
 ## Untried
 

@@ -80,6 +80,8 @@ pub struct RoundArguments {
     #[arg(long = "update-files", value_name = "DIR")]
     pub update_directory: Option<PathBuf>,
     /// Transfer without compression
+    // It shows the links' share of a round. It is off because real sites compress. Turn it on to compare a round with its
+    // lower bound, which counts uncompressed bytes. See journal/codecs.md.
     #[arg(long = "no-compression")]
     pub is_uncompressed: bool,
     /// Write what this share's sites and operator were told, for the fault harness's checker

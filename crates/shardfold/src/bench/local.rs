@@ -52,6 +52,8 @@ pub struct LocalArguments {
     #[arg(long, value_name = "LIST", value_parser = parse_core_list, conflicts_with = "site_profiles")]
     aggregator_cores: Option<CoreList>,
     /// Serve the downloads through this many nginx caches
+    // They save the aggregators' egress and about 13% of their CPU time. They are off because they need nginx and cores of
+    // their own. Turn them on if the deployment has caches. See journal/site-cpu.md.
     #[arg(long = "caches", value_name = "COUNT", default_value_t = 0, conflicts_with = "site_profiles")]
     pub cache_count: u8,
     /// Run the caches on these cores

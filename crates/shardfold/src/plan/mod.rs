@@ -105,6 +105,8 @@ pub struct PlanArguments {
     #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u16).range(2..=128))]
     simulated_aggregators: u16,
     /// Simulate a long round at its real length instead of a fraction of it, which takes minutes
+    // It keeps round trips and the leader's timers in proportion. It is off because it takes about twice the CPU time. Turn it
+    // on to confirm a prediction that barely fits its period. See journal/simulator.md.
     #[arg(long)]
     full_length: bool,
     /// Print the state of the period, or with --round-only of the round, at this interval of simulated time
