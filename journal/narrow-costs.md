@@ -235,6 +235,14 @@ These are **simulated** periods in seconds, at full length with faults and compr
 **A narrow round of over 1,536 sites has a checkpoint for every 256.** That gains 6% with `mxfp8` and `mxfp4`, and 2% with `bf16`. The other rows differ by less than their seeds do. The price is that a lost aggregator
 repeats the sites since a checkpoint that is up to twice as far back, and that an owner must have space for 9 partial sums instead of 5. The last column gains little more, and doubles both again.
 
+Real processes ran two alternating pairs of the `mxfp8` period at a tenth of the length, all verified. The later build has these checkpoints and also frees large frame buffers (a7c0772b).
+Other tenants used the host in all runs but the last, so **the periods show no gain by themselves**. The written bytes fell by 13%.
+
+| | Period, s | Aggregators' CPU, s | Sites' CPU, s | Written | The virtual CPUs waited, s |
+|---|---|---|---|---|---|
+| With the summary kernel | 73.3, 73.7 | 390, 380 | 855, 870 | 0.054, 0.054 | 593, 382 |
+| With both further changes | 67.3, 54.8 | 357, 309 | 776, 712 | 0.047, 0.047 | 399, 1 |
+
 | Also simulated with `mxfp8`, seed 9127 only | Seconds |
 |---|---|
 | No change; checkpoints of 256 | 406; 385 |
