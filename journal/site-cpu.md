@@ -142,3 +142,7 @@ shardfold bench --workload production-rate --seed 9127 --sites 576 --update-size
 | `mxfp8` deltas with BF16 results | 28.4, 32.5, 29.7 | 27.2, 29.5, 29.0 |
 
 The load changed between these runs, and sites spend spare time on compression.
+
+**The whole workload showed no gain for weights.** One build with a temporary switch ran `production-rate --update-size 192MB --seed 9127` on a contended host. The sites took 1,298 and 1,283 CPU-seconds
+with the shrunk queue, and 1,296 without it. glibc raises its threshold whenever a larger mapping is freed, so that process may never map a queue; this was not checked. With `mxfp8` the sites
+fell from 855 and 870 CPU-seconds to 776, beside a change of the checkpoints.

@@ -127,3 +127,9 @@ The same command, in three runs that alternated with 0.6.0. The host was contend
 
 Float32 takes 0.85 of 0.6.0's period, where a9f31c5 took 0.82 on a quieter host. Three more alternating runs on a quiet host compared 7ae2cc3b with a6eb5dc3, which has
 [the 28-bit codec](float28.md) and cheaper block tags: 105.1 (contended), 96.8 and 95.8 s against 94.2, 93.7 and 94.3 s. Together they gain 2% of the period and 12% of the sites' CPU time, and none of the aggregators'.
+
+## With a faster summary kernel and long segments for deltas
+
+Two alternating runs of bec95aa5 on a quiet host took 93.7 and 93.9 s with weights. [Segments of 32](summary-space.md#segments-of-32-for-float32-deltas) took deltas from 104 to 96 s.
+With [the faster summary kernel](narrow-costs.md) and [the sites' send queue](site-cpu.md#a-send-queue-that-was-remapped-for-each-write), one quiet run of weights took 89.8 s and 537 aggregator CPU-seconds,
+against 574 and 583. It had no control on its host. The aggregators' CPU remains the limit, and [the scheduler's limits](start-and-tail.md#limits-that-change-nothing) gain nothing in the simulator.

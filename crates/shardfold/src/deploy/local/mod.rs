@@ -48,6 +48,8 @@ pub struct LocalClusterOptions {
     #[command(flatten)]
     pub aggregator: AggregatorOptions,
     /// Let the kernel enforce --memory-limit, with a cgroup for each aggregator
+    // The kernel's count includes the page cache. It is off because it needs write access to the caller's cgroup. Turn it on
+    // to check the memory limit. See journal/baseline.md.
     #[arg(long)]
     pub enforce_memory: bool,
     /// The values that replace those of `aggregator`, by aggregator index.
