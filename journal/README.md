@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Baseline](baseline.md)
 - [Why shardfold stays below 80% of gloo](peer-comparison.md)
 - [What broke on separate machines](separate-machines.md)
+- [10,000 sites on 256 aggregators](largest-fleet.md)
 - [Synthetic sites](synthetic-sites.md)
 - [Figures of 0.1.0](figures-0.1.0.md)
 - [Figures of release 0.2.0](figures-0.2.0.md)
