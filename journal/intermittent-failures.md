@@ -45,3 +45,5 @@ A wrong guess for the rebasing tests was a stall of the scheduler, because three
 
 The stages' summary shows 5,600 s of CPU time for the process tests. It omits the nodes, which are not children of pytest: `durations.json` has 11,600 s with them, recorded under load.
 All stages then need about 26,000 s, or 820 s on 32 cores, of a run's 1,021 s. More workers would therefore add load and gain little, and the scheduling is unchanged.
+
+With these fixes, `.ci/run` passed on 6edacf1d in 765 s, on an otherwise nearly idle machine and with the dependencies already built. Its stages used about a third less CPU time than in the run of 1,021 s, which is not a gain of these changes.
