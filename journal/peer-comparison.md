@@ -45,4 +45,17 @@ target/bench/gloo/bin/python -m bench.compare --suites peers --peers shardfold g
 
 The table's runs called that suite's `measure_peer` directly, for four servers only.
 
+## Alternating with 0.6.0, at bec95aa5
+
+Three starts of three rounds each, on another idle machine of the same kind ([every round](figures-0.7.0.md#other-systems)):
+
+| Four servers | Round, s | Servers' CPU-seconds |
+|---|---|---|
+| shardfold | 1.54 (1.45 to 1.60) | 5.4 to 5.9 |
+| 0.6.0 | 1.53 (1.45 to 1.63) | 6.6 to 7.2 |
+| gloo | 0.86 (0.77 to 1.02) | 3.6 to 4.5 |
+
+That is **0.55 of gloo**, and no gain over 0.6.0: the servers save 1.2 of the round's 21 core-seconds, and the round is no shorter. The single run above was a quarter faster for shardfold
+and 6% faster for gloo. The cause is not known, and no profile was taken. Unlike gloo, shardfold waits for the disk, which differs between machines.
+
 **Untried:** the compression governor sees only its own process's threads, so sites that share saturated cores with other processes still compress, because loopback then looks slow.
