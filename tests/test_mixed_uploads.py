@@ -25,13 +25,17 @@ pytestmark = pytest.mark.skipif(
 
 @pytest.mark.parametrize("is_file_changed", [False, True])
 @pytest.mark.parametrize("previous_role", ["sites", "nodes"])
-def test_lanes_are_resent_with_the_previous_release(start_cluster, tmp_path, previous_role, is_file_changed):
+def test_lanes_are_resent_with_the_previous_release(
+    start_cluster, tmp_path, request, previous_role, is_file_changed
+):
     binaries = [BINARY, Path(os.environ["SHARDFOLD_PREVIOUS_BINARY"])]
     node_binary, site_binary = binaries if previous_role == "sites" else reversed(binaries)
     workload = build_workload(tmp_path / "updates", heavy_site_count=PASS_SIZE)
     options = {"spool_limit": "0B", "site_timeout": "5m", "binary": node_binary}
     nodes = start_cluster(workload.model_path, workload.sites, **options)
-    round_number, _, submits = upload_later_passes(Cluster(nodes.directory, binary=site_binary), workload)
+    sites = Cluster(nodes.directory, binary=site_binary)
+    request.addfinalizer(sites.close)
+    round_number, _, submits = upload_later_passes(sites, workload)
     if is_file_changed:
         np.load(workload.paths[SITE_COUNT], mmap_mode="r+")[::1000] += 1
     nodes.run_command("site", "revoke", LOST_SITE).expect_success()
