@@ -1,5 +1,35 @@
 # Independent checks
 
+## Release 0.7.0
+
+A model that wrote none of the product recorded every command of real clients while nodes failed, and checked the record with its own NumPy reference. The harness is not in this
+repository. Its checker rejects 66 of 66 altered histories. It found no wrong sum, lost round, forbidden read or exceeded memory cap. Its one find is N690, a temporary file that a power loss left behind.
+
+| Commit | Clusters | Committed rounds | Aborted | Submits | Checked downloads | Node faults |
+|---|---|---|---|---|---|---|
+| `bec95aa5` | 18 | 489 | 16 | 6,829 | 5,193 | 256 |
+| `166b0a2c`, `6d9b6ff3` | 6 | 137 | 2 | 2,578 | 1,490 | 76 |
+| `6edacf1d` | 17 | 206 | 3 | 2,755 | 2,533 | 105 |
+
+- **Load.** Up to 56 sites and updates of up to 27 MB, in network namespaces with ext4 images, on four cores of a busy machine. Narrow updates and results, third copies, the quorum, samples and read access, alone and combined.
+- **Procedures during the rounds and the faults.** 20 replaced nodes, 15 rotations of the CA, 14 losses of two disks at once, 146 steps of the nodes' wall clocks by up to 8 hours, and five rolling upgrades from 0.6.0 with clients
+  of both releases. 137 rounds were archived by a command that was killed repeatedly, and their objects equal the reference.
+- **Upgrades.** The tests that need `SHARDFOLD_PREVIOUS_BINARY` pass with the 0.6.0 binary at `bec95aa5` and `6edacf1d`. At `4db3209b`, 640 of its sites sent deltas to current nodes with small disks, in two verified rounds.
+- **Not checked:** production sizes, GPUs, backups and restores, caches, gateways, model files, the Python package, cohorts, the slow-site rule, and clock steps at the sites.
+
+Memory was sampled from outside, as RSS plus the kernel's socket memory plus dirty pages, about twice a second. Each row is one `bench` round of 1,800 sites with dropouts, restarts and a download, under a cap of 256 MB.
+All processes shared four cores, so faster senders may fill more socket buffers.
+
+| Commit | Updates | Peak | Of which sockets |
+|---|---|---|---|
+| `bec95aa5` | 6 MB in float32, with round trips of 20 to 240 ms | 168 MB | 26 MB |
+| `bec95aa5` | 16 MB in `mxfp8`, and a killed leader | 166 MB (`bench` itself saw 169) | 23 MB |
+| `166b0a2c` | 12 MB in `mxfp4`, a killed leader and a killed aggregator | 165 MB | 30 MB |
+| `6edacf1d` | 6 MB of float32 deltas on a small disk, and a killed leader | 173 MB | 28 MB |
+
+**The harness's own errors.** It used `--max-norm` as a counter, which turns rebasing off, and now uses `--max-magnitude`. It first reported rounds that closed before their grace because every site had offered, and
+archived state that also has entries for copied tensors and float32 master weights. Both are correct.
+
 ## Before 0.7.0
 
 A model that wrote none of the product recorded every command of real clients while nodes failed, and checked the record against the promises, with its own NumPy reference.
