@@ -17,7 +17,7 @@ repository. Its checker rejects 66 of 66 altered histories. It found no wrong su
 - **Upgrades.** The tests that need `SHARDFOLD_PREVIOUS_BINARY` pass with the 0.6.0 binary at `bec95aa5` and `6edacf1d`. At `4db3209b`, 640 of its sites sent deltas to current nodes with small disks, in two verified rounds.
 - **Not checked:** production sizes, GPUs, backups and restores, caches, gateways, model files, the Python package, cohorts, the slow-site rule, and clock steps at the sites.
 
-Memory was sampled from outside, as RSS plus the kernel's socket memory plus dirty pages, about twice a second. Each row is one `bench` round of 1,800 sites with dropouts, restarts and a download, under a cap of 256 MB.
+Memory was sampled from outside, as RSS plus the kernel's socket memory plus dirty pages, once or twice a second. Each row is one `bench` round of 1,800 sites with dropouts, restarts and a download, under a cap of 256 MB.
 All processes shared four cores, so faster senders may fill more socket buffers.
 
 | Commit | Updates | Peak | Of which sockets |
