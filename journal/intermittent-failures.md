@@ -47,3 +47,4 @@ The stages' summary shows 5,600 s of CPU time for the process tests. It omits th
 All stages then need about 26,000 s, or 820 s on 32 cores, of a run's 1,021 s. More workers would therefore add load and gain little, and the scheduling is unchanged.
 
 With these fixes, `.ci/run` passed on 6edacf1d in 765 s, on an otherwise nearly idle machine and with the dependencies already built. Its stages used about a third less CPU time than in the run of 1,021 s, which is not a gain of these changes.
+It passed again on 6b1566c4 in 897 s, with incremental builds, and for eight minutes beside 30 more test workers (load average 500).
