@@ -43,8 +43,37 @@ the next base, and any older pending delta, come from a file. The save and the n
 
 ## Result
 
-The memory target is met. **The targets of 3 CPU-seconds per GB and of a pause of two copies are missed, and with staleness the CPU time rose.**
-These are three alternating runs of ba7dadec and f7ab8c05, with [the manual's](../docs/site-loop.md#memory-and-disk) command and a state directory. The 4 GB cases had 20 cores
+The memory target is met. That of 3 CPU-seconds per GB is met without staleness, and **missed at 4 GB with staleness and with many small tensors. The pause of two copies is missed.**
+
+These are three alternating runs of d445786 (0.6.0) and bec95aa5's extension module with 67ca05a1's Python, both release builds, with [the manual's](../docs/site-loop.md#memory-and-disk) command.
+The site and its cluster shared 4 cores of an AMD EPYC whose load average was 70 to 480, so only the memory and CPU columns are stable.
+
+| 0.6.0, now | Copies in memory | CPU-seconds per GB | `submit`, s | Load, s | Period, s |
+|---|---|---|---|---|---|
+| 4 GB, staleness 0 | 3.0, 0.02 | 4.5 to 4.7, 2.2 to 2.3 | 2.7 to 3.4, 0.73 to 0.82 | | 28 to 30, 20 to 22 |
+| 2 GB, staleness 2, 12 s of training | 5.1 to 6.1, 1.05 | 5.2 to 5.5, 2.6 to 3.1 | 2.0 to 5.3, 0.14 to 0.39 | 0.93 to 2.0, 0.29 to 1.3 | 15.0 to 19.3, 12.4 to 13.7 |
+| 1 GB in 10,000 tensors, staleness 0 | 3.2, 0.25 to 0.27 | 4.4 to 5.6, 5.5 to 5.7 | 0.53 to 0.79, 1.2 to 1.5 | | 7.4 to 13.1, 11.4 to 14.9 |
+
+- With 10,000 tensors, `submit` takes about twice as long as in 0.6.0, and the CPU time is no lower.
+- 4 GB at staleness 2 ran once, without 0.6.0, because it nearly filled the disk: 1.03 copies, 3.7 CPU-seconds per GB, and a load of 5.4 s that waited for the round.
+- In the second row, 27 minutes lie between the runs of the second pair.
+- No change of the loop explains the fall from the figures below. The host, its load and the core count differ, and the cause was not isolated.
+
+### Changes that a profile did not justify
+
+A profile of 1 GB at staleness 2, on 16 cores, cost 3.35 CPU-seconds per GB: 57% in the transfers' threads, and 43% in the passes and Python. The largest parts were copies out of the kernel (15%), BLAKE3 (8%), and
+the passes' copies (8%) and arithmetic (4%). An incremental build without LTO cost 5.2 in another run, with 21% in a decoder whose helpers it had not inlined. So a profile of such a build, like the one below, misleads.
+
+| Option | Why it was not built |
+|---|---|
+| Compute in place, without the chunk's buffer | The passes' copies and arithmetic take about 0.47 CPU-seconds per GB, of which their memory traffic alone is an estimated 0.35. That leaves 4%, for new unsafe code |
+| Shorten the pause of a model on the CPU | At staleness 2, it reads five copies and writes at least two. That is the traffic of 3.5 copies, so 2 needs another design |
+| Skip the search for modules, 0.1 s of each pause under the profiler | It runs only for tensors without their module, as in the benchmark, and for DeepSpeed. It [prevents a wrong result](trained-copies.md) |
+| Sample fewer of 10,000 tensors | Sampling is a third of the training thread's time, and the rest is flat. It would weaken the same check |
+
+### The first measurements
+
+These are three alternating runs of ba7dadec and f7ab8c05, with `--copy-threads 16` and a state directory. The 4 GB cases had 20 cores
 together with their cluster, and the others ran beside them on 12.
 
 | Before, after | Copies in memory | CPU-seconds per GB | `submit`, s | Wait and load, s | Period, s |
@@ -94,7 +123,7 @@ for each listing, and caching dtype names gave 0.56 and 0.31 ms together (one ru
 | The extension module's threads call PyTorch for each range, through 16 pinned buffers of 4 MiB | Chosen. The same code runs on CPU tensors. Each call takes the GIL, and a transfer makes one for each block |
 
 A call waits for all streams of the device, because a tensor does not record which one wrote it. Devices such as `xla` compile a program for each range,
-so they keep the whole copy. **No GPU was available**, so neither the CUDA cases of `python/tests/test_devices.py` nor any speed on a GPU has run.
+so they keep the whole copy. **No GPU was available** in 20 attempts, so neither the CUDA cases of `python/tests/test_devices.py` nor any speed on a GPU has run.
 
 ## Untried
 
