@@ -1,7 +1,41 @@
 # The runs behind the figures of 0.7.0
 
 [Performance](../docs/performance.md) has the commands and the medians. This file has each run, in its order. The builds alternated, with the `release` profile.
-Each section had its own virtual machine of 32 AMD EPYC cores with AVX2, which ran nothing else. Every result was verified, and no run is left out.
+Each section had its own virtual machine of 32 AMD EPYC cores with AVX2, which ran nothing else. Every result was verified, and no run of these comparisons is left out.
+
+## Periods, and the workloads that must not get slower
+
+At `6edacf1d`. Each column ran its workloads in turn. "Waited" is how long the virtual CPUs waited for the host during the whole column.
+
+| Seconds | 0.6.0 | 0.7.0 | 0.6.0 | 0.7.0 | 0.6.0 | 0.7.0 |
+|---|---|---|---|---|---|---|
+| Waited | 135 | 9 | 25 | 310 | 1,274 | 10 |
+| `production-rate`, weights | 133.4 | 90.0 | 122.9 | 87.1 | 148.4 | 90.7 |
+| Deltas | 118.4 | 94.9 | 120.8 | 92.9 | 166.8 | 93.8 |
+| `bf16` | | 62.7 | | 62.6 | | 63.7 |
+| `mxfp8` | | 52.8 | | 55.8 | | 53.7 |
+| `mxfp4` | | 49.2 | | 65.6 | | 49.5 |
+| `many-small` | 15.0 | 10.5 | 14.2 | 15.2 | 19.5 | 10.8 |
+| A quarter of `few-large` | 11.5 | 10.0 | 10.8 | 11.6 | 16.6 | 10.2 |
+| A fifth of `regions`, the round | 12.8 | 13.0 | 12.7 | 12.8 | 16.7 | 12.8 |
+| Its download | 13.5 | 12.9 | 12.9 | 10.5 | 11.3 | 12.9 |
+
+**The medians' ratio of 0.67 for weights flatters 0.7.0,** because the host was busier during 0.6.0's runs. It is 0.73 against 0.6.0's best run here,
+and 0.77 against [its 116.3 s on a quiet host](time-table.md). In the rounds under a 256 MB cap, no aggregator reported more than 148 MB.
+
+| Target | Measured | |
+|---|---|---|
+| Weights in 13.5 minutes, and 0.65 of 0.6.0 | 14.6, and 0.67 | Missed |
+| 1.05 CPU-seconds per GB, or half of 0.6.0's | 1.54, or 0.70 | Missed |
+| Deltas in 15 minutes | 15.3 | Missed |
+| [Full length](full-length.md) in 16 minutes | 13.1, in one run on tmpfs | Met |
+| `bf16`, `mxfp8` and `mxfp4` in 8, 6 and 5 minutes | 10.2, 8.7 and 8.1 | Missed |
+| Their wire bytes: 0.50, 0.27 and 0.14 | 0.50, 0.27 and 0.14 | Met |
+| gloo's throughput | 0.55 of it | Missed |
+| `many-small`, `few-large` and `regions` no slower than 0.6.0 | 0.72, 0.89 and 1.00 of its time | Met, the last two at reduced sizes |
+| `production-slow` no slower; the bounds of `production-fast`, `many-slow` and `consortium` | | Not run |
+
+One trial of `production-slow`'s replica with faults, at a fifth of its size, was stopped unfinished at its timeout of 70 s. It kept about 19 cores busy.
 
 ## Other systems
 
