@@ -6,6 +6,8 @@ Each file records one design decision: the problem, the options with their numbe
 ## Measurements
 
 - [Where a period's time goes](time-table.md)
+- [The runs behind the figures of 0.7.0](figures-0.7.0.md)
+- [The period at full length](full-length.md)
 - [Baseline](baseline.md)
 - [Why shardfold stays below 80% of gloo](peer-comparison.md)
 - [What broke on separate machines](separate-machines.md)
@@ -117,6 +119,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [What the simulator runs, and what it found](simulator.md)
 - [The time of CI](ci-time.md)
+- [Intermittent failures of the process tests](intermittent-failures.md)
 - [The fault harness](fault-harness.md)
 - [Independent checks of earlier commits](independent-checks.md)
 - [Weakened tests and checker exemptions](weak-tests.md)

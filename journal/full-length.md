@@ -32,3 +32,11 @@ One run of `6edacf1d`, on 32 idle AMD EPYC cores with AVX-512. The run of 0.6.0 
 
 **A wrong guess** was that the full length would be slower than a short run; `plan` predicted 14.8 minutes. The short runs had a real disk, no AVX-512 and a site timeout
 twice as long in proportion. No run separates those causes, so this one does not show that a disk of 0.5 GB/s keeps up: tmpfs writes at the speed of memory.
+
+## MXFP8
+
+The same command, build and machine, with `--values deltas --result-dtype bf16 --update-dtype mxfp8`. One verified run took **7.5 minutes** (453 s), against a target of 6 and a lower bound of 4.9.
+It cost 0.85 CPU-seconds per GB of float32, sent 1.50 bytes for each accepted one, and peaked at 4.8 GB of memory.
+
+The ingress was nearly idle for 90 s. From then on the aggregators used 6.3 to 7.3 of their 8 cores, and a third of what arrived was resent.
+So the limits are the start, the CPU and the [masked lanes](narrow-costs.md), and not the links.
