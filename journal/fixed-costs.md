@@ -109,3 +109,14 @@ the median is 1.19 with 0.6.0 and 1.17 at 7ae2cc3b. In both, nine seeds take 1.4
 **Open.** For `--sites 32 --update-size 200MB --aggregators 2 --max-ingress 200MB/s --uplink 50MB/s --round-trip 300ms --spool-limit 0`, `plan` names the memory as the bottleneck at most seeds, and the ingress at others:
 1 of 6 at 7ae2cc3b, 2 of 6 in a later build, and none after that. The round takes 60 to 63 s at all of them, and about 30 s with 4 GB, so the memory is right. The simulation with 16 times the blocks
 apparently gains nothing at some seeds. `tests/test_plan.py` checks seed 0, so any change of the fold can fail it.
+
+## The release against 0.6.0
+
+The same method, on an idle machine with AVX-512. The builds alternated, and all results were verified.
+
+| Build | Rounds of the three runs, s | Sent for each accepted byte |
+|---|---|---|
+| 0.6.0 | 22.0, 24.6; 21.3, 21.6; 18.4, 23.4 | 1.00 to 1.18 |
+| 0.7.0 (6edacf1d) | 12.5, 14.6; 12.7, 14.3; 13.6, 12.7 | 1.00 |
+
+That meets the goal on this machine. No change since f9b0d5e6 was aimed at these costs, and that build did not run here, so the step from 17.0 s is probably the processor's.
