@@ -1,7 +1,7 @@
 # The runs behind the figures of 0.7.0
 
 [Performance](../docs/performance.md) has the commands and the medians. This file has each run, in its order. The builds alternated, with the `release` profile.
-Each section had its own virtual machine of 32 AMD EPYC cores with AVX2, which ran nothing else. Every result was verified, and no run of these comparisons is left out.
+Each section had its own virtual machine of 32 AMD EPYC cores with AVX2, which ran nothing else. Every finished round was verified, and no run of these comparisons is left out.
 
 ## Periods, and the workloads that must not get slower
 
@@ -33,9 +33,17 @@ and 0.77 against [its 116.3 s on a quiet host](time-table.md). In the rounds und
 | Their wire bytes: 0.50, 0.27 and 0.14 | 0.50, 0.27 and 0.14 | Met |
 | gloo's throughput | 0.55 of it | Missed |
 | `many-small`, `few-large` and `regions` no slower than 0.6.0 | 0.72, 0.89 and 1.00 of its time | Met, the last two at reduced sizes |
-| `production-slow` no slower; the bounds of `production-fast`, `many-slow` and `consortium` | | Not run |
+| `production-slow` no slower | 0.92 of 0.6.0's time | Met, at a fifth of the replica's size |
+| `consortium` within 2.2 times its bound | Over 3, unfinished | Missed |
+| The bounds of `production-fast` and `many-slow` | | Not run |
 
-One trial of `production-slow`'s replica with faults, at a fifth of its size, was stopped unfinished at its timeout of 70 s. It kept about 19 cores busy.
+## Rounds with a lost aggregator
+
+At `6edacf1d`, a fifth of `production-slow`'s replica took 82.2, 73.7 and 77.1 s, alternating with 0.6.0's 83.5, 105.8 and 83.3 s. The virtual CPUs waited 274 s in 0.6.0's first run,
+and under 60 s in the others. An earlier trial was stopped at a timeout of 70 s, which was too short.
+
+One run of `consortium` at full size was stopped at its timeout of 380 s, against a bound of 108 s and `plan`'s 260 s. The sites had sent 97.5 GB for 81 GB of updates, where `plan` expects 130 GB.
+Only the last progress line was kept, and 0.6.0 did not run, so **a slow round was not told from a stalled one.** 0.3.0's figure of 2.7 times the bound is from separate machines, not from emulated links.
 
 ## Other systems
 
