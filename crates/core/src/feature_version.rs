@@ -30,11 +30,13 @@ impl FeatureVersion {
     pub const V5: Self = Self(5);
     /// Release 0.6.0.
     pub const V6: Self = Self(6);
-    /// Release 0.7.0. A new cluster starts with it.
+    /// Release 0.7.0.
     pub const V7: Self = Self(7);
+    /// Release 0.8.0. A new cluster starts with it.
+    pub const V8: Self = Self(8);
 
     pub fn get_supported() -> Self {
-        fail::fail_point!("next-release", |_| Self(8));
-        Self::V7
+        fail::fail_point!("next-release", |_| Self(9));
+        Self::V8
     }
 }

@@ -274,7 +274,7 @@ impl RestoreCheck {
             return Ok(Response::Pending);
         }
         let start_task = || {
-            let outdated = collect_hellos().into_iter().find(|(_, hello)| hello.feature_version < FeatureVersion::V7);
+            let outdated = collect_hellos().into_iter().find(|(_, hello)| hello.feature_version < FeatureVersion::V8);
             let (reports, continuity) = (self.reports.borrow().clone(), *self.continuity.lock());
             let findings = Findings {
                 reports,

@@ -382,7 +382,7 @@ impl ClusterState {
         self.sites = genesis.sites.into_iter().map(|site| (site, Site::default())).collect();
         self.settings = genesis.settings;
         // The genesis is stored as a snapshot, so no other release applies it.
-        (self.feature_version, self.actions.pages.is_complete) = (FeatureVersion::V7, true);
+        (self.feature_version, self.actions.pages.is_complete) = (FeatureVersion::V8, true);
         self.model = Some(Model {
             layout: genesis.layout,
             vector: genesis.vector,

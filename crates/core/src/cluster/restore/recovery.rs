@@ -193,7 +193,7 @@ impl ClusterState {
             timeline,
             source,
             has_silent_aggregator: !skipped_aggregators.is_empty(),
-            feature_version: FeatureVersion::V7,
+            feature_version: FeatureVersion::V8,
             has_action_gap: !skipped_aggregators.is_empty(),
             discarded_rounds: Vec::new(),
             skipped_aggregators: skipped_aggregators.clone(),
