@@ -197,6 +197,7 @@ impl MockCluster {
                 })),
                 abort_reason: None,
                 is_pinned: false,
+                is_state_missing: false,
                 imported_step_count: 0,
                 learning_rate_step_count: 0,
                 is_hidden_from_sites: false,

@@ -64,6 +64,7 @@ pub fn build_round_view(state: &ClusterState, round: &Round, reader: &Identity) 
         is_pinned: round.is_pinned,
         is_deleted: round.is_deleted,
         is_hidden_from_sites: round.is_hidden_from_sites,
+        is_state_missing: round.is_state_missing,
         imported_step_count: (round.step.as_ref().and_then(|step| step.imported_state.first()))
             .map_or(0, |sum| sum.step_count),
         learning_rate_step_count: round.learning_rate_position.step_count,
@@ -100,16 +101,18 @@ fn select_result(manifest: &Acceptance, version: Option<ResultVersion>) -> &Acce
     unrounded.filter(|_| version == Some(ResultVersion::Unrounded)).unwrap_or(manifest)
 }
 
-/// Refuses a client that sends no `ResultVersion`, if it could not decode the download.
-fn check_rounding_support(round: &Round, reader: &Identity) -> Result<()> {
+/// Refuses a client that sends no `ResultVersion`, if it could not decode the download or would omit a part of it.
+fn check_client_support(round: &Round, reader: &Identity) -> Result<()> {
     let cause = match round.step.as_deref() {
-        Some(step) if step.rounding.is_some() => "has",
+        Some(step) if step.rounding.is_some() => "has the result_dtype bf16",
         // Only an operator receives the step.
-        Some(step) if step.base_rounding.is_some() && reader.is_operator() => "continues a round with",
+        Some(step) if step.base_rounding.is_some() && reader.is_operator() => {
+            "continues a round with the result_dtype bf16"
+        }
+        _ if round.learning_rate_position.step_count > 0 && reader.is_operator() => "has a learning-rate step count",
         _ => return Ok(()),
     };
-    let message =
-        format!("round {} {cause} the result_dtype bf16; read it with release 0.7.0 or later", round.shape.round);
+    let message = format!("round {} {cause}; read it with release 0.7.0 or later", round.shape.round);
     Err(Error::new(ErrorCode::UpgradeRequired, message))
 }
 
@@ -190,7 +193,7 @@ impl Leader {
             _ => Error::new(ErrorCode::NotCommitted, format!("round {id} has not committed yet")),
         })?;
         if version.is_none() {
-            check_rounding_support(round, reader)?;
+            check_client_support(round, reader)?;
         }
         let manifest = select_result(outputs, version);
         let mut endpoints: Vec<Endpoint> = Vec::new();

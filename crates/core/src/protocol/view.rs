@@ -123,6 +123,9 @@ pub struct RoundView {
     pub is_deleted: bool,
     #[serde(default)]
     pub is_hidden_from_sites: bool,
+    /// The published weights have optimizer state that this round lacks.
+    #[serde(default)]
+    pub is_state_missing: bool,
     /// The number of Adam steps in the optimizer state that this round imports from an archive.
     #[serde(default)]
     pub imported_step_count: u64,
