@@ -63,7 +63,11 @@ impl Round {
     /// Returns the outages that extend the cutoff, and the time before which the others keep the round open.
     pub(super) fn split_outages(&self) -> (u64, UnixMillis) {
         let grace = self.quorum.and_then(|quorum| quorum.grace).unwrap_or_default();
-        (self.outage_ms - grace.earlier_outage_ms, self.opened_at_ms.saturating_add(grace.reconnected_after_ms))
+        // A round that release 0.7.0 has recovered has its grace, but no `outage_ms`.
+        (
+            self.outage_ms.saturating_sub(grace.earlier_outage_ms),
+            self.opened_at_ms.saturating_add(grace.reconnected_after_ms),
+        )
     }
 
     pub fn build_quorum_view(&self) -> Option<QuorumView> {
