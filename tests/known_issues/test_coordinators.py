@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.command import EXIT_UNAVAILABLE, FAILPOINTS_BINARY, wait_until
+from tests.support.command import EXIT_UNAVAILABLE
 from tests.support.known_bugs import check_promise, known_bug
 from tests.support.polling import list_failures
 from tests.support.workload import Workload
@@ -70,18 +70,3 @@ def test_round_is_readable_after_a_restart_with_two_failure_domains_down(start_c
     cluster.kill_nodes(*coordinators)
     cluster.start_nodes(*coordinators)
     check_round_is_readable(cluster, workload, round_number)
-
-
-@known_bug("K6", "a state on which the leader panics ends each coordinator in turn")
-def test_round_is_readable_while_the_leader_panics_on_the_live_round(start_cluster, workload):
-    """No such state is known. The failpoint makes one of a round whose sums are ready for acceptance."""
-    cluster = start_cluster(workload.model_path, workload.sites, binary=FAILPOINTS_BINARY)
-    committed_round, coordinators = workload.run_round(cluster), cluster.list_nodes("coordinator")
-    cluster.kill_nodes(*coordinators)
-    cluster.start_nodes(*coordinators, failpoints="coordinator-before-accept=panic")
-    log_paths = [cluster.get_data_directory(node).with_name("log") for node in coordinators]
-    workload.start_submits(cluster, cluster.open_round())
-    wait_until(
-        lambda: sum("panicked at" in path.read_text() for path in log_paths) >= 2, "panic of two leaders"
-    )
-    check_round_is_readable(cluster, workload, committed_round)

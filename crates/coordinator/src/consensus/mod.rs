@@ -5,11 +5,13 @@ mod continuity;
 mod disk;
 mod duplicates;
 mod elections;
+mod failures;
 mod handler;
 mod handover;
 mod membership;
 mod network;
 mod peer;
+mod proposals;
 mod reachability;
 mod relay;
 mod startup;
@@ -20,12 +22,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 pub use continuity::Continuity;
+pub use failures::build_request_error;
 pub use handler::{PeerSession, RelayHandler};
 pub use handover::ClientKind;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics, ServerState};
 use parking_lot::Mutex;
 pub use peer::{PeerClient, PeerRequest, Peers};
+pub use proposals::{ProposalError, ProposalResult};
 use shardfold_core::gate::Floor;
 use shardfold_core::ids::NodeName;
 
@@ -49,6 +53,8 @@ pub struct RaftNode {
     pub clock: ClusterClock,
     pub peers: Arc<Peers>,
     pub client_traffic: handover::ClientTraffic,
+    pub leader_failures: Mutex<failures::LeaderFailures>,
+    trial: Mutex<Option<proposals::Trial>>,
     /// Set when the restart gate opens.
     running: OnceLock<(Raft, Floor)>,
     /// Held while the stored vote is raised and while Raft starts, so that Raft cannot miss a fence.
@@ -76,6 +82,8 @@ impl RaftNode {
             clock,
             peers,
             client_traffic: Default::default(),
+            leader_failures: Mutex::default(),
+            trial: Mutex::default(),
             running: OnceLock::new(),
             is_log_confirmed: AtomicBool::new(false),
             vote_lock: Default::default(),

@@ -14,6 +14,7 @@ use tokio::sync::Mutex;
 use super::check_health;
 use super::listed_round::{ListedRound, list_rounds};
 use crate::clock::get_wall_time;
+use crate::panics::contain_panic;
 use crate::service::{HistoryReader, Service};
 
 /// However many browsers poll, the leader is asked at most once in this time.
@@ -74,7 +75,9 @@ impl Page {
         };
         let (raft_node, mut rounds) = (self.service.get_raft_node(), self.rounds.lock().await);
         let (machine, known_rounds) = (&raft_node.storage.machine, rounds.clone());
-        *rounds = self.history_reader.read_records(machine, move |state| list_rounds(state, &known_rounds)).await;
+        let listed =
+            self.history_reader.read_records(machine, move |state| contain_panic(|| list_rounds(state, &known_rounds)));
+        *rounds = listed.await.unwrap_or_default();
         let site_count = machine.read_state().count_admitted_sites();
         let json = serde_json::json!({
             "node": raft_node.name,

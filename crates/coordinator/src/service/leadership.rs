@@ -14,8 +14,8 @@ use shardfold_core::cluster::{ClusterState, Command, Outcome, Resumption};
 use shardfold_core::error::Result;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, UnixMillis};
-use shardfold_core::leader::{self, Attempt, Leader, NextAction, TICK_INTERVAL_MS, Topic};
-use shardfold_core::protocol::control::{Request, RequestTag};
+use shardfold_core::leader::{self, Attempt, Duties, Leader, NextAction, TICK_INTERVAL_MS, Topic};
+use shardfold_core::protocol::control::{Request, RequestTag, Response};
 use tokio::sync::{Mutex, Notify, oneshot, watch};
 use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -23,11 +23,14 @@ use tokio_util::sync::CancellationToken;
 use super::aggregator_calls::fetch_clock_sample;
 use super::backups::BackupStates;
 use super::connections::ConnectionTable;
+use super::degrade_status;
 use super::history_reader::HistoryReader;
+use super::restore_check::propose_command_as;
 use crate::clock::{ClockSample, get_boot_time, get_wall_time};
 use crate::consensus::Raft;
-use crate::consensus::{LEADER_TIMEOUT, RaftNode};
+use crate::consensus::{LEADER_TIMEOUT, ProposalError, ProposalResult, RaftNode, build_request_error};
 use crate::metrics::Metrics;
+use crate::panics::contain_panic;
 use crate::types::{Proposal, Vote};
 
 /// How often leadership is confirmed when no read needs it.
@@ -79,6 +82,21 @@ pub struct Leadership {
 impl Leadership {
     /// Waits until this coordinator leads and has applied every entry of earlier terms.
     pub async fn acquire(raft_node: &Arc<RaftNode>, raft: &Raft, metrics: &Metrics) -> anyhow::Result<Self> {
+        loop {
+            match Self::start_leader(raft_node, raft, metrics).await? {
+                Ok(leadership) => return Ok(leadership),
+                Err(cause) => raft_node.leader_failures.lock().record_own_failure(cause),
+            }
+            sleep(CONFIRMATION_INTERVAL).await;
+        }
+    }
+
+    /// The inner error is the cause of a panic.
+    async fn start_leader(
+        raft_node: &Arc<RaftNode>,
+        raft: &Raft,
+        metrics: &Metrics,
+    ) -> anyhow::Result<std::result::Result<Self, String>> {
         let mut receiver = raft.server_metrics();
         let vote = loop {
             let vote = receiver.borrow_watched().vote;
@@ -97,12 +115,21 @@ impl Leadership {
             raft_node.storage.machine.read_state().choose_clock_offset_ms(reading.now_ms, get_wall_time());
         let [now_ms, served_until_ms] =
             [reading.now_ms, reading.served_until_ms].map(|time_ms| time_ms.saturating_add_signed(clock_offset_ms));
-        let mut leader =
-            Leader::new(raft_node.name.clone(), &raft_node.storage.machine.read_state(), now_ms, rand::random());
-        leader.resume_service(&raft_node.storage.machine.read_state(), Resumption { clock_offset_ms, served_until_ms });
-        leader.record_confirmation(&raft_node.storage.machine.read_state(), now_ms..now_ms, now_ms);
-        leader.set_coordinator_states(raft_node.get_coordinator_states(raft));
-        Ok(Self {
+        let live_round = raft_node.storage.machine.read_state().get_live_round().map(|round| round.shape.round);
+        if let Some(round) = live_round.filter(|_| raft_node.leader_failures.lock().get_duties() != Duties::All) {
+            let command = Command::Abort { round, reason: "the leader had repeated internal errors".into() };
+            let _ = propose_command_as(raft_node, Some(Identity::Coordinator(raft_node.name.clone())), command).await;
+        }
+        let coordinator_states = raft_node.get_coordinator_states(raft);
+        let leader = contain_panic(|| {
+            let state = raft_node.storage.machine.read_state();
+            let mut leader = Leader::new(raft_node.name.clone(), &state, now_ms, rand::random());
+            leader.resume_service(&state, Resumption { clock_offset_ms, served_until_ms });
+            leader.record_confirmation(&state, now_ms..now_ms, now_ms);
+            leader.set_coordinator_states(coordinator_states);
+            leader
+        });
+        Ok(leader.map(|leader| Self {
             raft_node: raft_node.clone(),
             raft: raft.clone(),
             vote,
@@ -119,7 +146,7 @@ impl Leadership {
             needed_rounds: Default::default(),
             backup_states: BackupStates::default(),
             ended: CancellationToken::new(),
-        })
+        }))
     }
 
     pub fn get_term(&self) -> u64 {
@@ -141,6 +168,10 @@ impl Leadership {
             () = self.maintain_membership(connections) => {}
         }
         tracing::info!(term = self.vote.leader_id.term, "no longer leading");
+        // Only a failure has ended it before `_end`, and the next leader may fail at once.
+        if self.ended.is_cancelled() {
+            sleep(CONFIRMATION_INTERVAL).await;
+        }
     }
 
     /// Returns `NextAction::Respond` or `NextAction::Sign`, or `None` if the leadership ends first. `attempt` is on the boot clock.
@@ -157,11 +188,12 @@ impl Leadership {
 
     /// Records that the service has refused an operator's change without `handle_request`.
     pub async fn record_refused_change(&self) {
-        self.update_decisions(|decisions, _, now_ms| decisions.leader.record_decided_change(now_ms)).await;
+        let update = self.update_decisions(|decisions, _, now_ms| decisions.leader.record_decided_change(now_ms));
+        self.ended.run_until_cancelled(update).await;
     }
 
     pub fn record_site_release(&self, site: &Identity, release: &str) {
-        self.update_decisions_now(|decisions, state, now_ms| {
+        self.update_decisions_now(None, |decisions, state, now_ms| {
             decisions.leader.record_site_release(state, now_ms, site, release)
         });
     }
@@ -169,8 +201,7 @@ impl Leadership {
     /// Logs the announcement of `round`, whose opening a write quorum has stored. `None` asks for another attempt.
     pub async fn announce_round(&self, round: RoundId) -> Option<()> {
         let command = self.update_decisions(|decisions, _, _| decisions.leader.plan_announcement(round)).await?;
-        let caller = Identity::Coordinator(self.raft_node.name.clone());
-        self.propose_command(command, Some(caller), None).await?.ok().map(drop)
+        self.propose_decision(command).await?.ok().map(drop)
     }
 
     /// Returns once a quorum has confirmed the leadership after this call, or `None` if the leadership ends first.
@@ -189,13 +220,18 @@ impl Leadership {
         poll_ms: u64,
     ) -> Option<NextAction> {
         let poll_deadline = tokio::time::Instant::now() + Duration::from_millis(poll_ms);
+        if let Err(error) = self.raft_node.leader_failures.lock().check_request(identity, request) {
+            return Some(NextAction::Respond(Response::Error(error)));
+        }
         if leader::is_linearizable(request) {
             self.wait_for_confirmation().await?;
         }
         let machine = &self.raft_node.storage.machine;
         let (mut prefetched_rounds, mut _rows) = (BTreeSet::new(), Vec::new());
         while let Some(rounds) = identity
-            .map(|identity| leader::list_requested_cold_rounds(&machine.read_state(), identity, request))
+            .and_then(|identity| {
+                contain_panic(|| leader::list_requested_cold_rounds(&machine.read_state(), identity, request)).ok()
+            })
             .filter(|rounds| !rounds.is_subset(&prefetched_rounds))
         {
             prefetched_rounds.extend(rounds);
@@ -216,64 +252,112 @@ impl Leadership {
                 };
                 (action, subscription)
             };
-            match self.update_decisions_for(identity, handle).await {
+            match self.update_decisions_for(identity, request, handle).await? {
                 (_, Some(mut subscription)) => drop(timeout_at(poll_deadline, subscription.changed()).await),
                 (NextAction::Propose(command), _) => {
                     let caller = match command {
                         Command::Enroll { site, .. } => Some(Identity::Site { site, generation: 0 }),
                         _ => identity.cloned(),
                     };
-                    let result = self.propose_command(command, caller, attempt.tag).await?;
+                    let result = match self.propose_command(command, caller, attempt.tag).await {
+                        Ok(result) => result,
+                        Err(ProposalError::Inapplicable(error)) => Err(error),
+                        Err(ProposalError::NotLeader) => return None,
+                    };
                     if !matches!(request, Request::ReportCertificate(_)) {
                         fail::fail_point!("coordinator-before-reply");
                     }
                     let complete = |decisions: &mut Decisions, state: &ClusterState, _| {
                         decisions.leader.complete_request(state, identity, request, result)
                     };
-                    return Some(self.update_decisions_for(identity, complete).await);
+                    return self.update_decisions_for(identity, request, complete).await;
                 }
                 (NextAction::ReadHistory(page), _) => {
-                    let response = self.history_reader.read_records(machine, move |state| page.build_response(state));
-                    return Some(NextAction::Respond(response.await));
+                    let read_page = move |state: &ClusterState| {
+                        contain_panic(|| page.build_response(state))
+                            .unwrap_or_else(|cause| Response::Error(build_request_error(&cause)))
+                    };
+                    return Some(NextAction::Respond(self.history_reader.read_records(machine, read_page).await));
+                }
+                (NextAction::Respond(Response::Status(mut status)), _) => {
+                    let failures = self.raft_node.leader_failures.lock();
+                    match failures.build_warning() {
+                        Some(warning) if failures.get_duties() != Duties::All => degrade_status(&mut status, warning),
+                        warning => status.warnings.extend(warning),
+                    }
+                    return Some(NextAction::Respond(Response::Status(status)));
                 }
                 (action, _) => return Some(action),
             }
         }
     }
 
-    /// Runs `update_decisions` for a request of `identity`. Sites, enrolling ones too, have threads of their own and skip `cluster_queue`.
+    /// Runs `update_decisions_now` for a request. Sites, enrolling ones too, have threads of their own and skip `cluster_queue`.
     async fn update_decisions_for<T>(
         &self,
         identity: Option<&Identity>,
+        request: &Request,
         update: impl FnOnce(&mut Decisions, &ClusterState, UnixMillis) -> T,
-    ) -> T {
-        match identity {
-            Some(Identity::Site { .. }) | None => self.update_decisions_now(update),
-            _ => self.update_decisions(update).await,
-        }
+    ) -> Option<T> {
+        let _turn = match identity {
+            Some(Identity::Site { .. }) | None => None,
+            _ => Some(self.cluster_queue.lock().await),
+        };
+        self.update_decisions_now(Some((identity, request)), update)
     }
 
+    /// Never returns once the leadership has ended.
     async fn update_decisions<T>(&self, update: impl FnOnce(&mut Decisions, &ClusterState, UnixMillis) -> T) -> T {
-        let _turn = self.cluster_queue.lock().await;
-        self.update_decisions_now(update)
+        let turn = self.cluster_queue.lock().await;
+        if let Some(result) = self.update_decisions_now(None, update) {
+            return result;
+        }
+        drop(turn);
+        std::future::pending().await
     }
 
     /// Calls `update` with the applied state and the time, and schedules a tick if that left urgent work.
-    fn update_decisions_now<T>(&self, update: impl FnOnce(&mut Decisions, &ClusterState, UnixMillis) -> T) -> T {
+    ///
+    /// Returns `None` once the leadership has ended. A panic ends it, because `decisions` may then be inconsistent.
+    fn update_decisions_now<T>(
+        &self,
+        request: Option<(Option<&Identity>, &Request)>,
+        update: impl FnOnce(&mut Decisions, &ClusterState, UnixMillis) -> T,
+    ) -> Option<T> {
         let mut decisions = self.decisions.lock();
-        let state = self.raft_node.storage.machine.read_state();
-        let confirmations = std::mem::take(&mut *self.confirmations.lock());
-        for Confirmation { interval_ms, accepted_at_ms } in confirmations {
-            decisions.leader.record_confirmation(&state, interval_ms, self.get_time());
-            if let Some(accepted_at_ms) = accepted_at_ms {
-                decisions.leader.record_last_connection(&state, accepted_at_ms);
-            }
+        if self.ended.is_cancelled() {
+            return None;
         }
-        let result = update(&mut decisions, &state, self.get_time());
-        if decisions.leader.is_tick_needed(&state) {
+        let (state, mut running_request) = (self.raft_node.storage.machine.read_state(), None);
+        let result = contain_panic(|| {
+            let confirmations = std::mem::take(&mut *self.confirmations.lock());
+            for Confirmation { interval_ms, accepted_at_ms } in confirmations {
+                decisions.leader.record_confirmation(&state, interval_ms, self.get_time());
+                if let Some(accepted_at_ms) = accepted_at_ms {
+                    decisions.leader.record_last_connection(&state, accepted_at_ms);
+                }
+            }
+            if request.is_some() {
+                // A panic on the applied entries is not the request's.
+                decisions.leader.advance_to(&state, self.get_time());
+                running_request = request;
+            }
+            update(&mut decisions, &state, self.get_time())
+        });
+        if result.is_ok() && decisions.leader.is_tick_needed(&state) {
             self.tick_needed.notify_one();
         }
-        result
+        result.map_err(|cause| self.end_after_failure(running_request, cause)).ok()
+    }
+
+    fn end_after_failure(&self, request: Option<(Option<&Identity>, &Request)>, cause: String) {
+        let mut failures = self.raft_node.leader_failures.lock();
+        request.inspect(|&(identity, request)| failures.record_request_failure(identity, request, cause.clone()));
+        // No round can end without the aggregators' requests.
+        if request.is_none_or(|(identity, _)| identity.is_some_and(Identity::is_node)) {
+            failures.record_own_failure(cause);
+        }
+        self.ended.cancel();
     }
 
     /// Advances with the monotonic clock, so that a step of the system clock cannot expire a timer.
@@ -294,20 +378,29 @@ impl Leadership {
         }
     }
 
-    /// Returns the result of applying `command`, or `None` if its outcome is unknown.
+    /// Returns the result of applying the leader's own `command`, or `None` if its outcome is unknown or it is not logged.
+    async fn propose_decision(&self, command: Command) -> Option<Result<Outcome>> {
+        let caller = Identity::Coordinator(self.raft_node.name.clone());
+        let result = self.propose_command(command, Some(caller), None).await;
+        if let Err(ProposalError::Inapplicable(error)) = &result {
+            self.end_after_failure(None, error.message.clone());
+        }
+        result.ok()
+    }
+
     async fn propose_command(
         &self,
         command: Command,
         caller: Option<Identity>,
         tag: Option<RequestTag>,
-    ) -> Option<Result<Outcome>> {
+    ) -> ProposalResult {
         let is_acceptance = matches!(command, Command::Accept(_));
         if is_acceptance {
             fail::fail_point!("coordinator-before-accept");
         }
         let started_at = Instant::now();
-        let response =
-            self.raft.client_write(Proposal { now_ms: self.get_time(), command: Arc::new(command), caller, tag }).await;
+        let proposal = Proposal { now_ms: self.get_time(), command: Arc::new(command), caller, tag };
+        let response = self.raft_node.log_proposal(proposal).await;
         self.metrics.proposal_seconds.observe(started_at.elapsed().as_secs_f64());
         if is_acceptance {
             fail::fail_point!("coordinator-after-accept");
@@ -316,7 +409,7 @@ impl Leadership {
             // Raft refuses at once while no quorum answers, and the next tick would propose the command again.
             sleep(RETRY_DELAY).await;
         }
-        response.ok()?.data
+        response
     }
 
     async fn run_ticks(&self) {
@@ -335,7 +428,8 @@ impl Leadership {
             let tick = |decisions: &mut Decisions, state: &ClusterState, now_ms| {
                 let started_at = Instant::now();
                 finished.drain(..).for_each(|proposal| decisions.leader.finish_proposal(proposal));
-                let actions = decisions.leader.handle_tick(state, now_ms);
+                let duties = self.raft_node.leader_failures.lock().get_duties();
+                let actions = decisions.leader.handle_limited_tick(state, now_ms, duties);
                 if decisions.leader.is_confirmation_needed(state) {
                     self.read_added.notify_one();
                 }
@@ -344,7 +438,10 @@ impl Leadership {
                     self.raft_node.clock.record_service(self.confirmed_at_ms.load(Ordering::Relaxed));
                 }
                 actions.changed_topics.iter().for_each(|topic| drop(decisions.topics.remove(topic)));
-                let rounds = decisions.leader.list_needed_cold_rounds(state);
+                let rounds = match duties {
+                    Duties::HotDownloads => BTreeSet::new(),
+                    _ => decisions.leader.list_needed_cold_rounds(state),
+                };
                 self.needed_rounds.send_if_modified(|known| std::mem::replace(known, rounds) != *known);
                 (actions.proposals, actions.log_messages, started_at.elapsed())
             };
@@ -352,8 +449,7 @@ impl Leadership {
             log_messages.iter().for_each(|message| tracing::info!("{message}"));
             self.metrics.tick_seconds.observe(duration.as_secs_f64());
             proposals.extend(commands.into_iter().map(|(proposal, command)| async move {
-                let caller = Identity::Coordinator(self.raft_node.name.clone());
-                if let Some(Err(error)) = self.propose_command(command, Some(caller), None).await {
+                if let Some(Err(error)) = self.propose_decision(command).await {
                     tracing::debug!("a decision of the leader no longer applies: {error}");
                 }
                 proposal

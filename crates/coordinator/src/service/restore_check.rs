@@ -25,7 +25,7 @@ use super::mirrors::check_position_report;
 use super::recovery::{Findings, recover_state};
 use crate::clock::get_boot_time;
 use crate::consensus::Raft;
-use crate::consensus::{Continuity, RaftNode, get_metrics};
+use crate::consensus::{Continuity, ProposalError, RaftNode, get_metrics};
 use crate::types::Proposal;
 
 /// How long every aggregator is awaited before a quorum of them is enough.
@@ -58,11 +58,13 @@ pub async fn propose_command_as(raft_node: &RaftNode, caller: Option<Identity>, 
     let offset_ms = raft_node.storage.machine.read_state().get_clock_offset_ms();
     let now_ms = raft_node.clock.get_reading().now_ms.saturating_add_signed(offset_ms);
     let proposal = Proposal { caller, now_ms, command: Arc::new(command), tag: None };
-    let response = raft_node.get_raft().expect("a leader runs Raft").client_write(proposal).await;
-    let result = response.ok().and_then(|response| response.data);
-    result
-        .ok_or_else(|| Error::new(ErrorCode::Unavailable, format!("{} is no longer the leader", raft_node.name)))?
-        .map(drop)
+    match raft_node.log_proposal(proposal).await {
+        Ok(result) => result.map(drop),
+        Err(ProposalError::Inapplicable(error)) => Err(error),
+        Err(ProposalError::NotLeader) => {
+            Err(Error::new(ErrorCode::Unavailable, format!("{} is no longer the leader", raft_node.name)))
+        }
+    }
 }
 
 /// An aggregator needs the model to start, and so to report what it has stored.
@@ -150,6 +152,7 @@ impl RestoreCheck {
                 let _ = propose_command(&self.raft_node, TimelineCommand::Begin(TimelineId(rand::random()))).await;
             }
             if has_begun_timeline(&machine.read_state(), self.timeline) {
+                fail::fail_point!("election-after-restore-check", |_| false);
                 self.raft_node.confirm_log().await;
                 return true;
             }
@@ -289,6 +292,12 @@ impl RestoreCheck {
         let (result, is_own) = (task.await, *task_options == options);
         (*running, *decided_at_ms) = (None, get_boot_time());
         let result = result.expect("the recovery is not aborted while it is awaited");
-        if is_own { result.map(|()| Response::Done) } else { Ok(Response::Pending) }
+        if is_own {
+            result?;
+        }
+        // Only a leader replies `Done`, once its followers know that the log is confirmed. An election before that starts
+        // another check, which the repeated request then decides.
+        tokio::time::sleep(REVIEW_INTERVAL).await;
+        Ok(Response::Pending)
     }
 }

@@ -11,8 +11,8 @@ use crate::types::Proposal;
 
 const MAX_LOGGED_CHARACTERS: usize = 500;
 
-/// `is_replay` suppresses the log lines of an entry that an earlier process had received.
-pub(super) fn apply_proposal(
+/// `is_replay` suppresses the log lines, for a trial and for an entry that an earlier process had received.
+pub fn apply_proposal(
     state: &mut ClusterState,
     version: Version,
     proposal: Proposal,

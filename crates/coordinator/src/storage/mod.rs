@@ -18,6 +18,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 pub use backup::{build_rows_record, build_snapshot_record, restore_backup, write_backup_header, write_backup_record};
 use database::{Change, Database, Header};
+pub use events::apply_proposal;
 pub use history::{HistoryFile, HistoryRow};
 pub use log_store::LogStore;
 use prometheus_client::metrics::histogram::Histogram;

@@ -8,7 +8,7 @@ use std::fmt;
 use std::ops::{Bound, Deref};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use super::{Acceptance, Round};
+use super::{Acceptance, ClusterState, Round};
 use crate::ids::{RoundId, Version};
 use crate::protocol::records::ActionRecord;
 use crate::protocol::view::RoundSummary;
@@ -82,6 +82,55 @@ impl HistoryStore for MemoryHistory {
         let records = self.lock_records();
         let actions = records.actions.range((Bound::Excluded(after), Bound::Unbounded));
         actions.take(limit).map(|(_, action)| action.clone()).collect()
+    }
+}
+
+/// Reads `stored`, and appends only to its own memory.
+struct TrialHistory {
+    stored: History,
+    appended: MemoryHistory,
+}
+
+impl HistoryStore for TrialHistory {
+    fn append_round(&self, version: Version, round: Arc<Round>) {
+        self.appended.append_round(version, round);
+    }
+
+    fn append_action(&self, version: Version, action: ActionRecord) {
+        self.appended.append_action(version, action);
+    }
+
+    fn load_round(&self, id: RoundId) -> Option<Arc<Round>> {
+        self.appended.load_round(id).or_else(|| self.stored.load_round(id))
+    }
+
+    fn load_manifest(&self, id: RoundId) -> Option<Acceptance> {
+        self.appended.load_manifest(id).or_else(|| self.stored.load_manifest(id))
+    }
+
+    fn load_summary(&self, id: RoundId) -> Option<RoundSummary> {
+        self.appended.load_summary(id).or_else(|| self.stored.load_summary(id))
+    }
+
+    fn list_actions(&self, after: Version, limit: usize) -> Vec<ActionRecord> {
+        let mut actions = self.stored.list_actions(after, limit);
+        actions.extend(self.appended.list_actions(after, limit));
+        actions.sort_by_key(|action| action.version);
+        actions.dedup_by_key(|action| action.version);
+        actions.truncate(limit);
+        actions
+    }
+
+    fn fail_on_missing_round(&self, id: RoundId) -> ! {
+        self.stored.fail_on_missing_round(id)
+    }
+}
+
+impl ClusterState {
+    /// Returns a copy to which entries can be applied without a change of this state's store.
+    pub fn build_trial_copy(&self) -> Self {
+        let history = TrialHistory { stored: self.history.clone(), appended: MemoryHistory::default() };
+        Self { history: History(Arc::new(history)), ..self.clone() }
     }
 }
 

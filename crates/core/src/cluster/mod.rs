@@ -292,6 +292,7 @@ impl ClusterState {
             }
             Command::Decline { round, site } => {
                 self.update_round(round, |round, _| round.decline(site))?;
+                fail::fail_point!("apply-decline");
                 // A site repeats an offer that a restore has lost, but not this.
                 if self.has_feature_version(FeatureVersion::V4) {
                     self.timelines.mark_head_changed(self.version);

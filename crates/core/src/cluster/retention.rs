@@ -31,7 +31,7 @@ pub(crate) struct ColdRounds {
     committed: RoundSet,
     pub kept: RoundSet,
     pinned: RoundSet,
-    hidden: RoundSet,
+    pub hidden: RoundSet,
 }
 
 impl ColdRounds {

@@ -131,6 +131,7 @@ pub fn build_logged_explanation(state: &ClusterState, round: &Round) -> Explanat
 
 impl Leader {
     pub(super) fn explain_round(&self, state: &ClusterState, round: &Round) -> Explanation {
+        fail::fail_point!("leader-explain");
         let live = self.live.as_ref().filter(|live| live.round == round.shape.round);
         let current = live.map(|live| self.measure_round(state, live, round));
         let measurements = (current.as_ref())

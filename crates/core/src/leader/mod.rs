@@ -130,6 +130,16 @@ pub enum ProposalId {
     Observe,
 }
 
+/// What a tick does. A coordinator lowers this after its leader has panicked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duties {
+    All,
+    /// Follows the aggregators' reports, but runs no round, and orders no copy or deletion.
+    Downloads,
+    /// Like `Downloads`, without the cold rounds.
+    HotDownloads,
+}
+
 #[derive(Debug, Default)]
 pub struct Actions {
     pub proposals: Vec<(ProposalId, Command)>,
@@ -223,6 +233,10 @@ impl Leader {
     }
 
     pub fn handle_tick(&mut self, state: &ClusterState, now_ms: UnixMillis) -> Actions {
+        self.handle_limited_tick(state, now_ms, Duties::All)
+    }
+
+    pub fn handle_limited_tick(&mut self, state: &ClusterState, now_ms: UnixMillis, duties: Duties) -> Actions {
         self.advance_to(state, now_ms);
         let now = self.clock.get_now();
         let is_state_changed = self.ticked_version != state.version;
@@ -241,6 +255,13 @@ impl Leader {
         (self.ticked_version, self.has_urgent_work) = (state.version, false);
 
         self.propose_resumption();
+        if duties != Duties::All {
+            if duties == Duties::Downloads && (is_review_due || is_changed) {
+                self.advance_cold_rounds(state);
+            }
+            return self.take_actions();
+        }
+        fail::fail_point!("leader-tick");
         if let Some(round) =
             state.get_live_round().filter(|_| !self.is_resuming() && !self.is_confirmation_needed(state))
         {
@@ -260,6 +281,10 @@ impl Leader {
             self.propose_scheduled_round(state);
             self.propose_observations(state);
         }
+        self.take_actions()
+    }
+
+    fn take_actions(&mut self) -> Actions {
         self.changed_topics.extend(self.aggregators.publish_assignments());
         let changed_topics = std::mem::take(&mut self.changed_topics).into_iter().collect();
         let log_messages = std::mem::take(&mut self.aggregators.log_messages);
@@ -296,7 +321,8 @@ impl Leader {
         }
     }
 
-    fn advance_to(&mut self, state: &ClusterState, now_ms: UnixMillis) {
+    /// Follows the time and the applied entries. Each request and each tick begins with this.
+    pub fn advance_to(&mut self, state: &ClusterState, now_ms: UnixMillis) {
         let stalled_ms = self.clock.advance_time(now_ms);
         self.sync_state(state);
         self.finish_resumption(state);
@@ -396,6 +422,7 @@ impl Leader {
             };
             live.unchecked_site = unchecked_site;
             if let Some(acceptance) = live.find_acceptance(round, &self.aggregators) {
+                fail::fail_point!("leader-acceptance");
                 self.propose(ProposalId::Accept, Command::Accept(acceptance));
             }
             if !drops.is_empty() {

@@ -9,7 +9,7 @@ use super::control::Quorum;
 use crate::constant::Constant;
 use crate::geometry::RoundKind;
 use crate::ids::{RoundId, SiteId, UnixMillis};
-use crate::step::Step;
+use crate::step::{LearningRatePosition, Step};
 use crate::update_kind::{UpdateDtype, UpdateKind};
 
 /// The options of a live round. Its sites are left out, because every head has this.
@@ -27,6 +27,18 @@ pub struct RoundOpening {
     pub(crate) deadline_at_ms: UnixMillis,
     pub(crate) max_overtime_ms: Option<u64>,
     pub(crate) clock_shift_ms: i64,
+    /// `None` from a release before 0.8.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) details: Option<RoundDetails>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RoundDetails {
+    pub(crate) outage_ms: u64,
+    pub(crate) planned_deadline_ms: u64,
+    pub(crate) learning_rate_position: LearningRatePosition,
+    pub(crate) is_hidden_from_sites: bool,
+    pub(crate) is_state_missing: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -75,7 +75,8 @@ fn initialize_logging(is_json: bool) {
     };
 }
 
-/// A panic in one task leaves shared state unknown, so the node restarts from its durable state instead.
+/// A panic in one task leaves shared state unknown, so the node restarts from its durable state instead, unless the
+/// coordinator discards that state itself.
 ///
 /// The hook prints no backtrace, whatever `RUST_BACKTRACE` is: resolving its symbols would exceed the memory limit.
 fn abort_on_panic() {
@@ -83,6 +84,8 @@ fn abort_on_panic() {
         // `eprintln!` writes each argument separately, and the abort of a concurrent panic would truncate the message.
         let message = format!("thread '{}' {information}\n", std::thread::current().name().unwrap_or("<unnamed>"));
         eprint!("{message}");
-        std::process::abort();
+        if !shardfold_coordinator::is_panic_contained() {
+            std::process::abort();
+        }
     }));
 }

@@ -67,7 +67,7 @@ pub(crate) fn merge_log(restored: &mut Fixture, lost: &Fixture) {
     merge_stored_log(restored, lost, lost.state.build_metadata_head(String::new()));
 }
 
-fn merge_stored_log(restored: &mut Fixture, lost: &Fixture, head: MetadataHead) {
+pub(crate) fn merge_stored_log(restored: &mut Fixture, lost: &Fixture, head: MetadataHead) {
     let mut configuration = lost.state.build_configuration();
     let report = PositionReport { stored: Some(head.clone()), ..Default::default() }.into();
     commit_timeline(restored, TimelineCommand::Suspend { node: get_name(0), report });

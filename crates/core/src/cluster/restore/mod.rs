@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Naming the states of a log, in `Timelines` | `timeline`, `terms`, `lineage` |
 //! | Comparing them with the aggregators' | `position_reports` |
-//! | Adding a lost log's rounds | `imports`, `undeletion` |
+//! | Adding a lost log's rounds | `imports`, `undeletion`, `openings` |
 //! | Merging the rest of its state | `recovery`, `setting_changes`, `lost_revocations` |
 //! | Going on without some aggregators | `skipped_log` |
 
@@ -13,6 +13,7 @@ pub(super) mod lineage;
 pub(super) mod lost_revocations;
 #[cfg(test)]
 pub(crate) mod merge_tests;
+mod openings;
 pub(super) mod position_reports;
 pub(super) mod recovery;
 pub(super) mod setting_changes;

@@ -20,7 +20,6 @@ use crate::identity::Revocations;
 use crate::ids::{NodeName, RoundId, RoundSet, SiteId, TimelineId, UnixMillis, Version};
 use crate::protocol::control::{RoundChange, Schedule};
 use crate::protocol::metadata::{MetadataHead, Position, RoundSets};
-use crate::protocol::opening::{RoundOpening, UpdateRules};
 use crate::settings::{ClusterSettings, NodeRole};
 
 const ABORT_REASON: &str = "it had not committed when the coordinators lost their state";
@@ -61,51 +60,6 @@ impl Configuration {
 
     pub fn get_revocations(&self) -> &Revocations {
         &self.revocations
-    }
-}
-
-impl RoundOpening {
-    pub(in crate::cluster) fn from_round(round: &Round) -> Self {
-        let mut step = round.step.clone();
-        if let Some(step) = step.as_mut().map(Arc::make_mut) {
-            // These grow with the model, and an aborted round does not need them.
-            (step.unstepped_lanes, step.variance_lanes, step.imported_state, step.running_statistics) =
-                Default::default();
-            step.rounding.iter_mut().chain(&mut step.base_rounding).for_each(|rounding| *rounding = Arc::default());
-        }
-        Self {
-            kind: round.shape.kind,
-            base: round.base,
-            step,
-            update_rules: UpdateRules {
-                stale_members: BTreeMap::new(),
-                sorted_norms: Default::default(),
-                ..round.update_rules.clone()
-            },
-            min_sites: round.min_sites,
-            quorum: round.quorum,
-            opened_at_ms: round.opened_at_ms,
-            cutoff_at_ms: round.cutoff_at_ms,
-            deadline_at_ms: round.deadline_at_ms,
-            max_overtime_ms: round.max_overtime_ms,
-            clock_shift_ms: round.clock_shift_ms,
-        }
-    }
-
-    fn restore_options(self, round: &mut Round) {
-        Self {
-            kind: round.shape.kind,
-            base: round.base,
-            step: round.step,
-            update_rules: round.update_rules,
-            min_sites: round.min_sites,
-            quorum: round.quorum,
-            opened_at_ms: round.opened_at_ms,
-            cutoff_at_ms: round.cutoff_at_ms,
-            deadline_at_ms: round.deadline_at_ms,
-            max_overtime_ms: round.max_overtime_ms,
-            clock_shift_ms: round.clock_shift_ms,
-        } = self;
     }
 }
 
@@ -313,7 +267,7 @@ impl ClusterState {
             let mut round = Round { invited: Vec::new(), ..self.build_publish_round() };
             (round.shape.round, round.shape.kind) = (id, RoundKind::Average);
             if let Some(opening) = head.live_round.as_ref().filter(|_| id == head.last_round) {
-                opening.clone().restore_options(&mut round);
+                round = opening.clone().restore_round(round);
             }
             abort_round(&mut round, self.applied_at_ms);
             self.rounds.insert(id, Arc::new(round));

@@ -1,6 +1,8 @@
 //! A panic ends the coordinator, and this crate checks for overflow in releases too. So no request, and no state that
 //! requests and merges can produce, may cause one. Set `SEED_COUNT` for a longer search.
 
+mod commands;
+
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -21,7 +23,7 @@ use crate::sample::Sample;
 use crate::settings::ReadAccess;
 use crate::statistics::{Statistic, UpdateStatistics};
 use crate::step::{Algorithm, Decay, DecayKind, LearningRateSchedule, Optimizer};
-use crate::update_kind::{UpdateDtype, UpdateKind};
+use crate::update_kind::{ResultDtype, UpdateDtype, UpdateKind};
 
 const SITE_COUNT: u64 = 3;
 const STEP_COUNT: usize = 300;
@@ -92,7 +94,9 @@ impl Generator {
                 first_step: self.choose_option(0).map(|step| step as u32),
                 set_after_round: None,
             }),
-            ..Default::default()
+            sites: self.choose(&[None, None, None, Some(vec![SiteId(1), SiteId(2)])]),
+            result_dtype: self.choose(&[ResultDtype::F32, ResultDtype::F32, ResultDtype::BF16]),
+            is_kind_required: self.0.random_bool(0.1),
         }
     }
 
