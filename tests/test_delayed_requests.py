@@ -77,7 +77,7 @@ def test_retry_after_a_lost_response_does_not_undo_another_operator(cluster, has
     command.wait_for_exit().expect_success()
     assert get_keep_rounds(cluster) is None
     actions = [line.get("action") for line in cluster.run_command("audit", "actions").lines]
-    assert actions.count("set_settings") == 2
+    assert actions.count("change_settings") == 2
 
 
 def test_retry_with_a_renewed_profile_keeps_its_tag(cluster):

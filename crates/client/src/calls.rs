@@ -122,19 +122,9 @@ impl Client {
         self.call_for_done(Request::ChangeSettings(values)).await
     }
 
-    /// `None` leaves a setting unchanged.
-    pub async fn set_settings(&self, site_timeout_ms: Option<u64>, keep_rounds: Option<Option<u32>>) -> Result<()> {
-        self.call_for_done(Request::SetSettings { site_timeout_ms, keep_rounds }).await
-    }
-
     /// Makes the cluster refuse the offers whose `statistic` is above `limit`. `None` removes the limit.
     pub async fn set_update_limit(&self, statistic: Statistic, limit: Option<f32>) -> Result<()> {
         self.call_for_done(Request::SetUpdateLimit { statistic, limit: limit.map(Constant) }).await
-    }
-
-    /// If `is_required`, the cluster refuses the offers of clients before 0.5.0, and asks for no masked lanes.
-    pub async fn set_content_proof(&self, is_required: bool) -> Result<()> {
-        self.call_for_done(Request::SetContentProof { is_required }).await
     }
 
     pub async fn add_sites(&self, sites: Vec<NewSite>) -> Result<()> {

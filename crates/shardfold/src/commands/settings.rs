@@ -7,7 +7,6 @@ use clap::Subcommand;
 use shardfold_config::parse_duration;
 use shardfold_core::constant::Constant;
 use shardfold_core::settings::{ClusterSettings, ReadAccess, SettingValue};
-use shardfold_core::statistics::Statistic;
 
 use super::optimizer::build_variant_parser;
 use crate::context::Context;
@@ -88,28 +87,18 @@ pub async fn run_settings_command(command: SettingsCommand, context: &Context) -
         read_access,
     } = command
     {
-        // The newest settings come first, so that a cluster that is not upgraded yet refuses the whole command.
-        let max_norm_ratio = max_norm_ratio.map(|Limit(ratio)| SettingValue::MaxNormRatio(ratio.map(Constant)));
-        let values = Vec::from_iter(
-            [max_norm_ratio, copies.map(SettingValue::Copies), read_access.map(SettingValue::ReadAccess)]
-                .into_iter()
-                .flatten(),
-        );
-        if !values.is_empty() {
-            client.change_settings(values).await?;
-        }
-        if let Some(is_required) = require_content_proof {
-            client.set_content_proof(is_required).await?;
-        }
-        let site_timeout_ms = site_timeout.map(|timeout| timeout.as_millis() as u64);
-        if site_timeout.is_some() || keep_rounds.is_some() {
-            client.set_settings(site_timeout_ms, keep_rounds.map(|retention| retention.0)).await?;
-        }
-        for (statistic, limit) in [(Statistic::Norm, max_norm), (Statistic::MaxMagnitude, max_magnitude)] {
-            if let Some(Limit(limit)) = limit {
-                client.set_update_limit(statistic, limit).await?;
-            }
-        }
+        let get_constant = |Limit(limit)| limit.map(Constant);
+        let values = [
+            site_timeout.map(|timeout| SettingValue::SiteTimeoutMs(timeout.as_millis() as u64)),
+            keep_rounds.map(|Retention(count)| SettingValue::KeepRounds(count)),
+            copies.map(SettingValue::Copies),
+            max_norm.map(get_constant).map(SettingValue::MaxNorm),
+            max_magnitude.map(get_constant).map(SettingValue::MaxMagnitude),
+            max_norm_ratio.map(get_constant).map(SettingValue::MaxNormRatio),
+            require_content_proof.map(SettingValue::IsContentProofRequired),
+            read_access.map(SettingValue::ReadAccess),
+        ];
+        client.change_settings(values.into_iter().flatten().collect()).await?;
     }
     let (_, settings) = client.get_directory().await?;
     context.output.finish_command(&settings, format_settings(&settings), None)

@@ -6,6 +6,7 @@ use clap::Subcommand;
 use serde_json::json;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::access::{AccessChange, AccessView, MAX_LINK_COUNT, TrustedCas};
+use shardfold_core::role::OperatorRole;
 use shardfold_core::settings::NodeRole;
 use shardfold_pki::ca_chain::{CaChain, is_same_cluster};
 use shardfold_transport::renewal::lock_file;
@@ -71,6 +72,7 @@ pub async fn run_ca_command(command: CaCommand, context: &Context) -> Result<()>
 async fn rotate_ca(authority_path: &Path, context: &Context) -> Result<()> {
     let _lock = lock_file(authority_path, LOCK_TIMEOUT).await?;
     let (client, mut authority) = (context.create_client()?, load_authority(authority_path)?);
+    client.get_identity().check_role(OperatorRole::Admin)?;
     let trusted = client.get_access().await?.trusted_cas;
     let mut ca_count = CaChain::parse(authority.get_certificate_pem())?.count_cas();
     if ca_count <= trusted.last_index
