@@ -108,12 +108,14 @@ impl Inventory {
     }
 }
 
+fn has_name_characters(name: &str) -> bool {
+    name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c))
+}
+
 fn plan_node(role: NodeRole, entry: &NodeEntry, defaults: &AggregatorOptions) -> std::result::Result<NodePlan, String> {
     let name = &entry.name;
-    if name.len() > MAX_NAME_LENGTH
-        || !name.starts_with(|c: char| c.is_ascii_alphanumeric())
-        || !name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c))
-    {
+    if name.len() > MAX_NAME_LENGTH || !has_name_characters(name) {
         return Err(format!(
             "a name has 1 to {MAX_NAME_LENGTH} ASCII letters, digits, '.', '_' or '-', and starts with a letter or digit"
         ));
@@ -162,6 +164,14 @@ pub fn parse_address(address: &str, default_port: u16) -> std::result::Result<(H
         (Ok(Host::Ipv4(Ipv4Addr::UNSPECIFIED) | Host::Ipv6(Ipv6Addr::UNSPECIFIED)), _) => {
             Err(format!("{address:?} cannot be dialed; it is valid only for listen"))
         }
+        // A URL's host may be a number in another base, or have fewer than four parts.
+        (Ok(Host::Ipv4(parsed)), _) if parsed.to_string() != host => {
+            Err(format!("{address:?} is ambiguous; expected four decimal numbers without leading zeros"))
+        }
+        // Ansible evaluates templates in an address, and SSH takes a leading '-' for an option.
+        (Ok(Host::Domain(name)), _) if !has_name_characters(&name) => Err(format!(
+            "{address:?} is not an address; a host name has letters, digits, '.', '_' and '-', and starts with a letter or digit"
+        )),
         (Ok(host), Some(port)) => Ok((host, port)),
         _ => Err(format!("{address:?} is not an address; expected HOST, HOST:PORT or [IPV6]:PORT")),
     }
