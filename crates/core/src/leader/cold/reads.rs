@@ -60,6 +60,9 @@ impl Leader {
         let mut entries = self.aggregators.iterate_entries();
         read.is_answered |= !may_wait || entries.all(|(_, entry)| !entry.is_up() || entry.cold.has_indexed(id));
         read.requested_at = now;
+        if read.round.is_hidden_from_sites != state.cold.hidden.contains(id.0) {
+            read.round = state.load_round(id)?;
+        }
         let round = read.is_answered.then(|| read.round.clone());
         reads.insert(id, read);
         Ok(round)
