@@ -2,13 +2,16 @@
 
 import contextlib
 
+import numpy as np
 import pytest
+from safetensors.numpy import load_file, save_file
 
 from tests.support.cache import Cache
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE
 from tests.support.connections import create_tls_context, exchange_messages, get_node_address, open_connection
 from tests.support.recovery import recover_after_all_reports, restore_coordinators, save_coordinators
 from tests.test_keys import add_operator
+from tests.test_long_history import SLICE_COUNT, wait_for_cold_copies
 
 
 @pytest.fixture
@@ -130,6 +133,22 @@ def test_cache_that_holds_a_round_serves_no_site_without_access(cluster, workloa
         assert {value is not None for value in values} == {has_previous}
 
 
+def test_cold_round_that_is_hidden_after_a_download_is_refused(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, [1, 2], coordinators=1, slices=SLICE_COUNT, copies=2)
+    for _ in range(7):
+        cluster.run_command("model", "publish", workload.model_path).expect_success()
+    wait_for_cold_copies(cluster, 1, 2)
+    cluster.fetch_round(1, site=1)
+    address = get_node_address(cluster, cluster.get_leader())
+    with open_connection(address, create_tls_context(cluster.get_profile())) as connection:
+        reply = exchange_messages(connection, [{"ChangeRound": {"round": 1, "change": "HideFromSites"}}])[1]
+    assert reply["Round"]["is_hidden_from_sites"]
+    for site in (1, 2):
+        result = cluster.run_command("fetch", cluster.get_output_path(), round=1, site=site)
+        result.expect_error(EXIT_REFUSED, "only an operator")
+    cluster.fetch_round(1)
+
+
 def test_audit_lists_who_got_the_keys_of_each_round(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, coordinators=3, aggregators=2)
     evaluator = add_operator(cluster, "evaluator", role="reader")
@@ -169,6 +188,26 @@ def test_min_cohort_refuses_a_round_with_a_lower_min_sites(cluster, workload):
     submits[2] = workload.start_submit(cluster, 2, round_number, min_cohort=3)
     submits[3] = workload.start_submit(cluster, 3, round_number)
     workload.check_commit(cluster, round_number, submits)
+
+
+def test_min_cohort_refuses_copied_tensors_unless_the_site_permits_them(start_cluster, tmp_path):
+    paths = {site: tmp_path / f"{site}.safetensors" for site in range(3)}
+    for site, path in paths.items():
+        tensors = {name: np.full(9, site, np.float32) for name in ("bias", "scale", "weight")}
+        save_file(tensors | {"step_count": np.array(site), "mask": np.ones(2, bool)}, path)
+    cluster = start_cluster(paths[0], [1, 2], coordinators=1, aggregators=2)
+    cluster.run_command("model", "publish", paths[0], "--copy=bias", "--copy=scale").expect_success()
+    round_number = cluster.open_round(min_sites=2)
+    for glob, name in [(None, '"bias"'), ("b*", '"scale"')]:
+        refusal = cluster.submit_update(1, paths[1], round_number, min_cohort=2, allow_copied=glob)
+        assert refusal.expect_error(EXIT_REFUSED, name, "--allow-copied")["error"] == "small_cohort"
+    assert cluster.show_round(round_number)["offered"] == []
+
+    submit = cluster.start_submit(1, paths[1], round_number, min_cohort=2, allow_copied="[bs][ic]*")
+    cluster.submit_update(2, paths[2], round_number).expect_success()
+    submit.wait_for_exit().expect_success()
+    result = load_file(cluster.fetch_round(round_number, ".safetensors"))
+    assert (result["bias"][0], result["weight"][0]) == (1, 1.5)
 
 
 def test_min_cohort_holds_after_a_restore(cluster, workload):

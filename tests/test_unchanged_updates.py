@@ -1,12 +1,14 @@
 """Updates that were not trained, and copied tensors that were differenced."""
 
 import shutil
+import signal
+import time
 
 import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
 
-from tests.support.command import EXIT_REFUSED, EXIT_USAGE, wait_until
+from tests.support.command import EXIT_REFUSED, EXIT_UNAVAILABLE, EXIT_USAGE, wait_until
 from tests.support.reference import BFLOAT16, assert_same_tensors, generate_vector
 
 SUM_OF_DELTAS = {"optimizer": "sgd", "updates": "deltas", "momentum": 0, "learning_rate": 1}
@@ -132,6 +134,52 @@ def test_float32_result_is_compared_without_a_fetch(publish_model, save_model, t
     submit_alone(cluster, save_model(model)).expect_success()
 
 
+@pytest.mark.parametrize("step_count", [7, 8])
+def test_unrounded_result_is_refused(publish_model, save_model, step_count):
+    cluster = publish_model(build_model(0))
+    mean = cluster.run_round({site: save_model(build_model(site)) for site in (2, 3)}, result_dtype="bf16")
+    path = cluster.get_output_path(".safetensors")
+    cluster.run_command("fetch", path, dtype="f32").expect_success()
+    model = load_file(path) | {"d_step_count": np.array(step_count)}
+    expect_unchanged(submit_alone(cluster, save_model(model), {"base": mean}, base=mean), f"round {mean}")
+    model["e_bias"].view(np.uint32)[-1] ^= 1
+    submit_alone(cluster, save_model(model), {"base": mean}, base=mean).expect_success()
+
+
+def test_update_is_not_offered_while_its_comparison_cannot_be_downloaded(publish_model, save_model):
+    cluster = publish_model(build_model(0))
+    path = save_model({**build_model(0), "d_step_count": np.array(8)})
+    round_number = cluster.open_round([1], min_sites=1)
+    cluster.kill_nodes(*cluster.list_nodes("aggregator"))
+    submit = cluster.start_submit(1, path, round_number, leader_timeout="10s")
+    wait_until(
+        lambda: not submit.is_running() or cluster.show_round(round_number)["offered"], "offer or exit"
+    )
+    assert cluster.show_round(round_number)["offered"] == []
+    submit.wait_for_exit().expect_error(EXIT_UNAVAILABLE, "cannot tell", "--allow-unchanged")
+    cluster.start_nodes(*cluster.list_nodes("aggregator"))
+    expect_unchanged(cluster.submit_update(1, path, round_number), "round 1")
+
+
+def test_outage_of_the_coordinators_during_the_comparison_makes_no_site_late(publish_model, save_model):
+    cluster = publish_model(build_model(0))
+    # Only the slice with the counter differs from the base, and no digest decides that one.
+    path = save_model({**build_model(0), "e_bias": build_model(1)["e_bias"]})
+    [coordinator], aggregators = cluster.list_nodes("coordinator"), cluster.list_nodes("aggregator")
+    round_number = cluster.open_round([1], min_sites=1, cutoff="15s")
+    cutoff_at = cluster.show_round(round_number)["cutoff_at_ms"] / 1000
+    for node in aggregators:
+        cluster.signal_node(node, signal.SIGSTOP)
+    submit = cluster.start_submit(1, path, round_number)
+    wait_until(lambda: any(line.get("total_bytes") for line in submit.get_lines()), "read of the update")
+    cluster.kill_nodes(coordinator)
+    time.sleep(max(cutoff_at + 2 - time.time(), 0))
+    for node in aggregators:
+        cluster.signal_node(node, signal.SIGCONT)
+    cluster.start_nodes(coordinator)
+    submit.wait_for_exit().expect_success()
+
+
 def test_earlier_commits_are_refused_at_a_new_site(publish_model, save_model):
     cluster = publish_model(build_model(0))
     means = [
@@ -237,6 +285,27 @@ def test_counter_below_its_base_is_refused(publish_model, save_model, slices):
     submit_count(299).expect_error(EXIT_USAGE, '"step_count" is 299, but is 300', "--allow-unchanged")
     submit_count(300).expect_success()
     submit_count(513).expect_success()
+
+
+def test_check_of_a_counter_does_not_wait_for_the_downloads_of_other_sites(start_cluster, save_model):
+    base = {"step_count": np.array(100), "weight": generate_vector([0], 1_000_000)}
+    path, delta_path = save_model(base), save_model({**base, "step_count": np.array(150)})
+    cluster = start_cluster(
+        path, range(1, 14), coordinators=1, aggregators=2, slices=64, max_egress="500kB/s"
+    )
+    cluster.run_command("model", "publish", path).expect_success()
+    cluster.fetch_round(1, ".safetensors", site=1)
+    round_number = cluster.open_round(min_sites=1, base=1, **SUM_OF_DELTAS)
+    fetches = [
+        cluster.start_command(
+            "fetch", cluster.get_output_path(".safetensors"), site=site, progress_interval="50ms"
+        )
+        for site in range(2, 14)
+    ]
+    wait_until(lambda: all(fetch.get_lines() for fetch in fetches), "start of the downloads")
+    cluster.start_submit(1, delta_path, round_number, base=1)
+    cluster.wait_for_offers(round_number, [1])
+    assert sum(fetch.is_running() for fetch in fetches) >= len(fetches) / 2
 
 
 def test_differenced_tensor_whose_first_slices_are_zero_is_refused(publish_model, save_model):

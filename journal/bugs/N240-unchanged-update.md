@@ -13,3 +13,8 @@ and downloads the slices that no digest decides.
 
 **What no rule can tell apart.** A model of which neither the site nor the cluster has a digest is like any trained one: a commit that was deleted before the site first saw it. The site keeps six results, so others pass too.
 A published model's offer outlasts its deletion, but sites may not read it, and it covers the counters.
+
+**A failed download.** Release 0.7.0 offered the update if the slices that no digest decides could not be downloaded, or if the earlier commits could not be listed. Now `submit` outlasts an outage
+of the coordinators, and exits 5 without an offer in one of the holders. It still offers, with a warning, if the result is deleted or withheld: a refusal would then exclude a sound site for good.
+The cost is that a site without digests cannot offer while both holders of such a slice are down, unless it passes `--allow-unchanged`.
+The test is `test_update_is_not_offered_while_its_comparison_cannot_be_downloaded`.

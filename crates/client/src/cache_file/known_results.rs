@@ -1,6 +1,6 @@
 //! The digests of the results that a site has seen, in the user's cache directory. They outlast the results' retention.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shardfold_core::digest::Digest;
@@ -8,12 +8,12 @@ use shardfold_core::error::Result;
 use shardfold_core::geometry::RoundKind;
 use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::ResultRounding;
-use shardfold_core::protocol::view::Download;
+use shardfold_core::protocol::view::{Download, ResultVersion};
 
 use super::CacheFile;
 use crate::parallel::run_blocking;
 
-const MAX_KNOWN_RESULT_COUNT: usize = 6;
+const MAX_KNOWN_ROUND_COUNT: usize = 6;
 
 /// The `HashKind::ResultValues` of slices.
 pub(crate) type ValueDigests = BTreeMap<SliceIndex, Digest>;
@@ -24,6 +24,8 @@ pub(crate) struct KnownResult {
     pub kind: RoundKind,
     #[serde(default)]
     pub rounding: Option<ResultRounding>,
+    #[serde(default)]
+    pub version: ResultVersion,
     pub layout_id: Digest,
     /// Those of the manifest.
     pub slice_digests: Vec<Digest>,
@@ -46,6 +48,7 @@ impl KnownResult {
             round,
             kind,
             rounding: download.rounding.clone(),
+            version: download.get_version(),
             layout_id,
             slice_digests,
             value_digests: ValueDigests::new(),
@@ -59,7 +62,7 @@ impl KnownResult {
 }
 
 impl KnownResults {
-    /// Makes `result` the last one. Above the limit it removes the first, except the earliest published model.
+    /// Makes `result` the last one. Above the limit it removes the first round, except the earliest published model.
     pub fn add_result(&mut self, mut result: KnownResult) {
         if self.results.iter().any(|known| known.layout_id != result.layout_id) {
             *self = Self::default();
@@ -68,10 +71,10 @@ impl KnownResults {
             result.value_digests.extend(known.value_digests);
         }
         self.results.push(result);
-        if self.results.len() > MAX_KNOWN_RESULT_COUNT {
-            let published = self.results.iter().filter(|known| known.kind.is_publish());
-            let is_first_kept = published.map(|known| known.round).min() == Some(self.results[0].round);
-            self.results.remove(is_first_kept.into());
+        if BTreeSet::from_iter(self.results.iter().map(|known| known.round)).len() > MAX_KNOWN_ROUND_COUNT {
+            let kept = self.results.iter().filter(|known| known.kind.is_publish()).map(|known| known.round).min();
+            let removed = self.results.iter().map(|known| known.round).find(|&round| Some(round) != kept);
+            self.results.retain(|known| Some(known.round) != removed);
         }
     }
 

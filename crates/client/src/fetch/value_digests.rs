@@ -6,11 +6,13 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use shardfold_core::download::order::Ticket;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, Run, VectorSpec};
 use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::{LaneType, ResultRounding};
 use shardfold_core::protocol::control::RoundSelector;
+use shardfold_core::protocol::view::ResultVersion;
 
 use super::RoundResult;
 use crate::cache_file::known_results::{KnownResult, KnownResults, ValueDigests};
@@ -100,9 +102,21 @@ impl Client {
         self.store_value_digests(result, &hasher).await.map(drop)
     }
 
+    /// Returns a result of which an offer awaits a few slices. They precede the downloads of whole results.
+    pub(crate) async fn find_compared_result(&self, round: RoundId, version: ResultVersion) -> Result<RoundResult> {
+        let mut result = self.request_result(RoundSelector::Exactly(round), version).await?;
+        result.download.ticket = Ticket { connection_count: result.download.ticket.connection_count, ..Ticket::FIRST };
+        Ok(result)
+    }
+
     /// Downloads `slices` of `round`, which are in ascending order, and records and returns their digests.
-    pub(crate) async fn fetch_value_digests(&self, round: RoundId, slices: Vec<SliceIndex>) -> Result<ValueDigests> {
-        let result = self.find_result(RoundSelector::Exactly(round)).await?;
+    pub(crate) async fn fetch_value_digests(
+        &self,
+        round: RoundId,
+        version: ResultVersion,
+        slices: Vec<SliceIndex>,
+    ) -> Result<ValueDigests> {
+        let result = self.find_compared_result(round, version).await?;
         if result.model.vector != self.get_vector().await? {
             return Err(Error::new(
                 ErrorCode::LayoutMismatch,

@@ -6,11 +6,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shardfold_core::digest::Digest;
-use shardfold_core::error::Result;
+use shardfold_core::error::{Error, Result};
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec, get_length};
 use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::LaneType;
+use shardfold_core::protocol::control::Request;
+use shardfold_core::protocol::view::ResultVersion;
 
+use super::training_check::OPTION_NAME;
 use crate::cache_file::known_results::KnownResult;
 use crate::client::Client;
 use crate::fetch::{build_base_geometry, has_averaged_lanes, is_widened};
@@ -22,6 +25,7 @@ use crate::widening::truncate_lanes;
 /// A result that the update has equaled so far.
 struct Candidate {
     round: RoundId,
+    version: ResultVersion,
     /// The digest that shows a slice to be equal, and whether any other digest shows it to differ.
     expected_digests: HashMap<SliceIndex, (HashKind, Digest, bool)>,
     /// The slices with averaged lanes that this process checks, until they are found equal.
@@ -56,7 +60,7 @@ impl Candidate {
             Some((slice, expected))
         };
         let expected_digests = slices.iter().filter_map(find_digest).collect();
-        Self { round: result.round, expected_digests, undecided_slices: slices.clone() }
+        Self { round: result.round, version: result.version, expected_digests, undecided_slices: slices.clone() }
     }
 
     fn find_digest(&self, slice: SliceIndex, kind: HashKind) -> Option<(Digest, bool)> {
@@ -145,13 +149,26 @@ impl Client {
         let mut equal_rounds = Vec::new();
         for candidate in candidates.into_iter().filter(|candidate| rounds.contains(&candidate.round)) {
             let round = candidate.round;
-            // A result that cannot be downloaded must not keep the site from its round.
-            match Box::pin(self.compare_undecided_slices(candidate, source)).await {
+            let mut is_equal = Box::pin(self.compare_undecided_slices(&candidate, source)).await;
+            if is_equal.as_ref().is_err_and(|error| error.code.is_transient()) {
+                // Like the offer, this outlasts an outage of the coordinators. That of the holders ends the submit.
+                self.control.call(&Request::GetRound { round }, self.get_outage_timeout()).await?;
+                is_equal = Box::pin(self.compare_undecided_slices(&candidate, source)).await;
+            }
+            match is_equal {
                 Ok(true) if Some(round) == base || self.is_own_result(round).await != Ok(true) => {
                     equal_rounds.push(round)
                 }
                 Ok(_) => {}
-                Err(error) => tracing::debug!("cannot compare the update with round {round}: {error}"),
+                Err(error) if error.code.is_transient() => {
+                    let message = format!(
+                        "cannot tell whether the update equals round {round}, so no offer was made: {error}. Repeat the \
+                         submit, or skip this check with {OPTION_NAME}"
+                    );
+                    return Err(Error::new(error.code, message));
+                }
+                // The result is deleted or withheld, so no later attempt could decide.
+                Err(error) => tracing::warn!("cannot tell whether the update equals round {round}: {error}"),
             }
         }
         self.intersect_rank_rounds(equal_rounds).await
@@ -165,9 +182,9 @@ impl Client {
     }
 
     /// Downloads the slices that no digest has decided, in batches of doubling size, until one differs.
-    async fn compare_undecided_slices(&self, candidate: Candidate, source: &Arc<dyn RangeSource>) -> Result<bool> {
+    async fn compare_undecided_slices(&self, candidate: &Candidate, source: &Arc<dyn RangeSource>) -> Result<bool> {
         // Reversed indexes spread the first batches over the model, of which training may change only a part.
-        let mut slices: Vec<_> = candidate.undecided_slices.into_iter().rev().enumerate().collect();
+        let mut slices: Vec<_> = candidate.undecided_slices.iter().copied().rev().enumerate().collect();
         slices.sort_by_key(|(index, _)| index.reverse_bits());
         let geometry = Arc::new(Geometry::new(&*self.get_vector().await?, RoundKind::Average));
         let mut compared_count = 0;
@@ -175,7 +192,8 @@ impl Client {
             let batch: BTreeSet<_> =
                 slices[compared_count..].iter().take(compared_count.max(1)).map(|(_, slice)| *slice).collect();
             compared_count += batch.len();
-            let expected = self.fetch_value_digests(candidate.round, batch.iter().copied().collect()).await?;
+            let expected =
+                self.fetch_value_digests(candidate.round, candidate.version, batch.iter().copied().collect()).await?;
             for slice in batch {
                 let (geometry, source) = (geometry.clone(), source.clone());
                 let actual = run_blocking(move || hash_update_values(&geometry, &*source, slice)).await?;

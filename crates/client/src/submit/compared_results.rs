@@ -23,20 +23,28 @@ impl Client {
         base: Option<RoundId>,
     ) -> Result<Vec<KnownResult>> {
         let download = match base {
-            Some(base) => self.find_manifest(base).await?,
+            Some(base) => self.find_manifest(base, ResultVersion::Served).await?,
             None => self.find_previous_manifest(round).await?,
         };
         let mut known = KnownResults::load_results(self.profile_id, self.get_rank()).await?;
         if let Some(download) = &download {
-            known.add_result(KnownResult::new(download));
-            // The update is compared with its base even if an earlier commit cannot be read.
-            if let Err(error) = self.add_earlier_commits(&mut known, download).await {
-                tracing::debug!("cannot read the commits before round {}: {error}", download.name.round);
-            }
+            self.add_versions(&mut known, download).await?;
+            self.add_earlier_commits(&mut known, download).await?;
         }
         let results = known.results.iter().filter(|result| result.round <= base.unwrap_or(round)).cloned().collect();
         known.store_results(self.profile_id, self.get_rank()).await?;
         Ok(results)
+    }
+
+    /// Adds the `served` result and, if that is rounded, the unrounded one.
+    async fn add_versions(&self, known: &mut KnownResults, served: &Download) -> Result<()> {
+        known.add_result(KnownResult::new(served));
+        if served.rounding.is_some()
+            && let Some(unrounded) = self.find_manifest(served.name.round, ResultVersion::Unrounded).await?
+        {
+            known.add_result(KnownResult::new(&unrounded));
+        }
+        Ok(())
     }
 
     async fn add_earlier_commits(&self, known: &mut KnownResults, base: &Download) -> Result<()> {
@@ -46,14 +54,13 @@ impl Client {
         let commits = self.list_kept_commits(base.name.round).await?;
         let (older, latest) = commits.split_at(commits.len().saturating_sub(EARLIER_COMMIT_COUNT));
         for summary in older.iter().find(|summary| summary.kind.is_publish()).into_iter().chain(latest) {
-            if let Some(download) = self.find_manifest(summary.round).await?
+            if let Some(download) = self.find_manifest(summary.round, ResultVersion::Served).await?
                 && download.layout_id == base.layout_id
             {
-                known.add_result(KnownResult::new(&download));
+                self.add_versions(known, &download).await?;
             }
         }
-        known.add_result(KnownResult::new(base));
-        Ok(())
+        self.add_versions(known, base).await
     }
 
     /// The result of a round with one site is what that site has trained, and may train again after a rollback.
@@ -80,11 +87,11 @@ impl Client {
     /// wait for the next commit after `recover --skip-silent`.
     async fn find_previous_manifest(&self, round: RoundId) -> Result<Option<Download>> {
         let previous = RoundId(round.0.saturating_sub(1));
-        if let Some(download) = self.find_manifest(previous).await? {
+        if let Some(download) = self.find_manifest(previous, ResultVersion::Served).await? {
             return Ok(Some(download));
         }
         for summary in self.list_kept_commits(previous).await?.iter().rev().take(MAX_SEARCHED_COMMIT_COUNT) {
-            if let Some(download) = self.find_manifest(summary.round).await? {
+            if let Some(download) = self.find_manifest(summary.round, ResultVersion::Served).await? {
                 return Ok(Some(download));
             }
         }
@@ -92,15 +99,19 @@ impl Client {
     }
 
     /// Returns `None` unless `round` has a result that this site may read. It releases the reader's pin in the same round trip.
-    async fn find_manifest(&self, round: RoundId) -> Result<Option<Download>> {
+    async fn find_manifest(&self, round: RoundId, version: ResultVersion) -> Result<Option<Download>> {
         let reader = rand::random();
-        let (selector, version) = (RoundSelector::Exactly(round), Some(ResultVersion::Served));
-        let build_request = || Cow::Owned(Request::GetDownload { selector, reader, version });
+        let selector = RoundSelector::Exactly(round);
+        let build_request = || Cow::Owned(Request::GetDownload { selector, reader, version: Some(version) });
         let release = Request::ReleaseDownload { round, reader, report: None };
         let result = match self.control.call_pipelined(build_request, Some(&release), self.timeout).await {
             Ok((Response::Download(download), _)) => Ok(*download),
             // The manifest of a cold round is pending at first.
-            Ok(_) => self.fetch_manifest(round).await,
+            Ok(_) => {
+                let download = self.get_download(selector, version, reader).await;
+                self.release_download(round, reader, None).await;
+                download
+            }
             Err(error) => Err(error),
         };
         match result {

@@ -8,7 +8,7 @@ use shardfold_core::error::Result;
 use shardfold_core::geometry::{Geometry, RoundKind, get_length};
 use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::{LaneType, Layout};
-use shardfold_core::protocol::control::RoundSelector;
+use shardfold_core::protocol::view::ResultVersion;
 
 use crate::client::Client;
 use crate::parallel::run_blocking;
@@ -138,7 +138,7 @@ impl Client {
 
     /// Downloads the first slices that overlap `suspects`. The bytes of later slices count as zeros.
     async fn fetch_base_values(&self, base: RoundId, suspects: &[Suspect]) -> Result<Vec<BaseValues>> {
-        let result = self.find_result(RoundSelector::Exactly(base)).await?;
+        let result = self.find_compared_result(base, ResultVersion::Served).await?;
         let geometry = &result.geometry;
         let find_slice = |lane: u64| {
             let is_before = |index| geometry.get_slice_lanes(SliceIndex(index)).end <= lane;

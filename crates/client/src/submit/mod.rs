@@ -3,6 +3,7 @@
 mod base_comparison;
 mod block_tags;
 mod blocking_reads;
+mod cohort;
 mod compared_results;
 mod connection;
 mod copied_tensors;
@@ -25,7 +26,6 @@ use shardfold_core::chain::Offer;
 use shardfold_core::cluster::OfferLimits;
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, SiteId};
 use shardfold_core::metrics::{MetricValues, check_metrics};
@@ -66,6 +66,8 @@ pub struct SubmitOptions {
     /// update from being read out of a small round. It is off because a high value excludes the site from rounds and turns off
     /// masks: turn it on if the update is confidential. See journal/access-rules.md.
     pub min_cohort: Option<NonZeroU32>,
+    /// Match the copied tensors that the site sends despite `min_cohort`. Those of dtype I64 and BOOL need no glob.
+    pub allowed_copy_globs: Vec<String>,
     /// Sent with the first offer. A cluster below feature version 7 ignores them.
     pub metrics: MetricValues,
     /// Bytes per second, over all connections.
@@ -86,6 +88,7 @@ impl Default for SubmitOptions {
             updates: None,
             is_unchanged_allowed: false,
             min_cohort: None,
+            allowed_copy_globs: Vec::new(),
             metrics: MetricValues::new(),
             max_rate: None,
             until: Until::default(),
@@ -175,13 +178,15 @@ impl Client {
             true => TrainingCheck::default(),
             false => Box::pin(client.start_training_check(get_view().await?, source.clone(), options)).await?,
         };
-        let leader_wait = started_at.elapsed();
+        let hashing_started_at = Instant::now();
         let resumed_bytes =
             if has_offered { client.resume_from_cache(round, source.clone(), options).await? } else { 0 };
         let prepared =
             client.prepare_source(source, options.weight, check.comparison.clone(), &options.progress).await?;
+        let hashing_time = hashing_started_at.elapsed();
         client.finish_training_check(check, &prepared, options).await?;
-        let hashing_time = if has_offered { Duration::ZERO } else { started_at.elapsed() - leader_wait };
+        let leader_wait = started_at.elapsed() - hashing_time;
+        let hashing_time = if has_offered { Duration::ZERO } else { hashing_time };
         let delays = session::OfferDelays { leader_wait, hashing_time };
         let receipt = session::run_session(self, round, &prepared, options, delays).await?;
         Ok(Receipt { bytes_sent: resumed_bytes + receipt.bytes_sent, ..receipt })
@@ -242,7 +247,7 @@ impl Client {
             return Ok(true);
         }
         if view.state == RoundState::Open && view.invited.contains(site) {
-            return self.check_cohort(view, options.min_cohort).await.map(|()| false);
+            return self.check_cohort(view, options).await.map(|()| false);
         }
         // A round never reopens or invites more sites, so this offer is refused whatever its digest. Making it
         // records the refusal for the operator, and returns the coordinator's own reason.
@@ -258,19 +263,5 @@ impl Client {
         })
         .await
         .map(|_| false)
-    }
-
-    async fn check_cohort(&self, view: &RoundView, min_cohort: Option<NonZeroU32>) -> Result<()> {
-        let Some(min_cohort) = min_cohort else { return Ok(()) };
-        let &RoundView { round, min_sites, .. } = view;
-        if min_sites < min_cohort.get() {
-            let message = format!(
-                "round {round} has min_sites={min_sites}, which is below min_cohort={min_cohort}, so no offer was made; \
-                 run `shardfold round decline {round}`, and ask the operator for a higher --min-sites"
-            );
-            return Err(Error::new(ErrorCode::SmallCohort, message));
-        }
-        // An earlier release would skip the value, and could compute masks from fewer sites.
-        self.call(Request::CheckFeatureVersion(FeatureVersion::V7)).await.map(drop)
     }
 }

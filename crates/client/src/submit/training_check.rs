@@ -13,7 +13,7 @@ use super::{PreparedUpdate, SubmitOptions};
 use crate::client::Client;
 use crate::source::RangeSource;
 
-const OPTION_NAME: &str = "--allow-unchanged (allow_unchanged=True in Python)";
+pub(super) const OPTION_NAME: &str = "--allow-unchanged (allow_unchanged=True in Python)";
 
 /// What is known before the update is read. The default refuses nothing.
 #[derive(Default)]

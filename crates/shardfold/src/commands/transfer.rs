@@ -54,9 +54,12 @@ pub struct SubmitArguments {
     /// Submit weights that equal the base, or a delta of zeros, instead of refusing them as untrained
     #[arg(long)]
     allow_unchanged: bool,
-    /// Refuse a round whose --min-sites is lower, and let no mask be computed from fewer sites
+    /// Refuse a round whose --min-sites is lower or whose model copies tensors, and let no mask be computed from fewer sites
     #[arg(long, value_name = "COUNT")]
     min_cohort: Option<NonZeroU32>,
+    /// With --min-cohort, send the copied tensors that match, although the result has them from one site
+    #[arg(long = "allow-copied", value_name = "GLOB", requires = "min_cohort")]
+    allowed_copy_globs: Vec<String>,
     /// A number to report with the update, such as loss=2.31; the round shows the sites' weighted mean
     #[arg(long = "metric", value_name = "NAME=VALUE", value_parser = parse_metric)]
     metrics: Vec<MetricArgument>,
@@ -211,6 +214,7 @@ pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> Com
         updates,
         allow_unchanged,
         min_cohort,
+        allowed_copy_globs,
         metrics,
         until,
         reference,
@@ -229,6 +233,7 @@ pub async fn submit_update(arguments: SubmitArguments, context: &Context) -> Com
         is_unchanged_allowed: allow_unchanged,
         metrics: collect_metrics(metrics)?,
         min_cohort,
+        allowed_copy_globs,
         max_rate,
         until,
         is_uncompressed,
