@@ -159,6 +159,35 @@ def test_playbook_adds_and_reinstalls_nodes_and_skips_removed_ones(fleet, worklo
     workload.run_round(fleet.cluster)
 
 
+def test_playbook_without_a_leader_installs_no_removed_node(fleet, workload):
+    fleet.create_cluster(workload)
+    fleet.run_playbook()
+    fleet.cluster.run_command("node", "remove", "c1").expect_success()
+    fleet.control_unit("disable", "--now", node="c1")
+    shutil.rmtree(fleet.directory / "nodes/c1")
+    for node in ("c2", "c3"):
+        fleet.control_unit("stop", node=node)
+    fleet.run_playbook()
+    assert not (fleet.directory / "nodes/c1").exists()
+
+    for node in ("c2", "c3"):
+        fleet.control_unit("disable", "--now", node=node)
+    assert "shardfold_members=" in fleet.run_playbook(expected_exit_code=2)
+    assert not (fleet.directory / "nodes/c1").exists()
+    fleet.run_playbook(shardfold_members=",".join(["c2", "c3", *DOMAINS]))
+    assert not (fleet.directory / "nodes/c1").exists()
+
+
+def test_playbook_takes_over_a_kept_disk_of_another_user_id(fleet, workload):
+    fleet.create_cluster(workload)
+    fleet.run_playbook()
+    round_number = workload.run_round(fleet.cluster)
+    fleet.control_unit("disable", "--now", node="a1")
+    assert fleet.container.run_command("chown", "-R", "777:777", "/srv/nodes/a1").returncode == 0
+    fleet.run_playbook(shardfold_health_timeout="60s")
+    workload.check_output(fleet.cluster.fetch_round(round_number))
+
+
 def test_playbook_restarts_nothing_in_a_degraded_cluster_or_with_a_script(fleet, workload):
     fleet.create_cluster(workload)
     fleet.run_playbook()

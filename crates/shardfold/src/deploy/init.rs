@@ -42,7 +42,8 @@ pub fn run_init(arguments: InitArguments, context: &Context) -> Result<()> {
     let ansible_directory = AnsibleDirectory::new(&directory);
     directory.write_cluster(&genesis, &inventory.plans, || {
         inventory.plans.iter().try_for_each(|plan| inventory.service.write_unit(&directory, plan))?;
-        ansible_directory.write_files(&inventory)
+        ansible_directory.write_files(&inventory)?;
+        ansible_directory.mark_never_started()
     })?;
 
     let rows = genesis.nodes.iter().cloned().map(|node| {

@@ -174,6 +174,7 @@ async fn add_nodes(arguments: AddArguments, context: &Context) -> Result<()> {
                 names.push(plan.spec.name.clone());
             }
             let ansible_directory = AnsibleDirectory::new(&directory);
+            ansible_directory.mark_started()?;
             ansible_directory.write_files(&inventory)?;
             let destination = &inventory.service.directory;
             let describe_node = |name: &NodeName| {

@@ -1,5 +1,7 @@
 //! The Ansible inventory of a cluster, and the playbook that installs and upgrades its nodes.
 
+use std::fs;
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
@@ -9,14 +11,18 @@ use shardfold_core::error::Result;
 use shardfold_core::settings::NodeRole;
 use url::Host;
 
-use super::build_argument_error;
 use super::directory::{ClusterDirectory, NodePlan, create_private_directory};
 use super::inventory::{Inventory, parse_address};
+use super::{build_argument_error, build_file_error};
 
 const DIRECTORY_NAME: &str = "ansible";
 const INVENTORY_FILE_NAME: &str = "inventory.json";
 const PLAYBOOK_FILE_NAME: &str = "rollout.yml";
-const PLAYBOOK_FILES: [(&str, &str); 3] = [
+/// Exists until the playbook or `node add` has seen a leader. No node can have been removed before that.
+const MARKER_FILE_NAME: &str = "never-started";
+const PLAYBOOK_FILES: [(&str, &str); 5] = [
+    ("find-members.yml", include_str!("find-members.yml")),
+    ("read-status.yml", include_str!("read-status.yml")),
     (PLAYBOOK_FILE_NAME, include_str!("rollout.yml")),
     ("restart-group.yml", include_str!("restart-group.yml")),
     ("wait-until-healthy.yml", include_str!("wait-until-healthy.yml")),
@@ -35,6 +41,18 @@ impl AnsibleDirectory {
         let text = format!("{:#}\n", build_inventory(inventory)?);
         let mut files = PLAYBOOK_FILES.into_iter().chain([(INVENTORY_FILE_NAME, text.as_str())]);
         files.try_for_each(|(name, text)| write_private_file(&self.0.join(name), text.as_bytes()))
+    }
+
+    pub fn mark_never_started(&self) -> Result<()> {
+        write_private_file(&self.0.join(MARKER_FILE_NAME), b"")
+    }
+
+    pub fn mark_started(&self) -> Result<()> {
+        let path = self.0.join(MARKER_FILE_NAME);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(build_file_error("remove", &path)(error)),
+            _ => Ok(()),
+        }
     }
 
     pub fn format_command(&self) -> String {

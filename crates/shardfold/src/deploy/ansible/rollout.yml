@@ -12,6 +12,7 @@
     local_profile: "{{ shardfold_profile | default(cluster_directory ~ '/operator.toml') }}"
     local_node_directory: "{{ cluster_directory }}/nodes/{{ inventory_hostname }}"
     health_timeout: "{{ shardfold_health_timeout | default('30m') }}"
+    marker_path: "{{ playbook_dir }}/never-started"
     node_directory: "{{ shardfold_directory }}/{{ inventory_hostname }}"
     unit_name: shardfold-{{ inventory_hostname }}.service
 
@@ -51,26 +52,17 @@
         quiet: true
       run_once: true
 
-    - name: Read the cluster's status
-      ansible.builtin.command:
-        argv: ["{{ local_command }}", status, --json, --profile, "{{ local_profile }}", --leader-timeout, 5s]
-      delegate_to: localhost
-      become: false
-      run_once: true
-      changed_when: false
-      check_mode: false
-      register: status
-      # 5: there is no leader, as before the first start.
-      failed_when: status.rc not in [0, 5]
-
-    - name: Skip the nodes that `node remove` has removed
-      ansible.builtin.meta: end_host
-      when: status.rc == 0 and inventory_hostname not in (status.stdout | from_json).nodes | map(attribute='name')
-
     - name: Find the installed configuration
       ansible.builtin.stat:
         path: "{{ node_directory }}/config.toml"
       register: configuration_file
+
+    - name: Find the cluster's members
+      ansible.builtin.import_tasks: find-members.yml
+
+    - name: Skip the nodes that `node remove` has removed
+      ansible.builtin.meta: end_host
+      when: inventory_hostname not in members
 
     - name: Create the user
       ansible.builtin.user:
@@ -103,6 +95,15 @@
         mode: "0700"
       loop: ["{{ node_directory }}", "{{ node_directory }}/data"]
 
+    - name: Give a kept disk's files to the user, whose ID changes when a machine is reinstalled
+      ansible.builtin.file:
+        path: "{{ node_directory }}"
+        state: directory
+        owner: "{{ shardfold_user }}"
+        recurse: true
+        follow: false
+      when: configuration_file.stat.exists and configuration_file.stat.uid != user.uid | default(none)
+
     # A machine that is reinstalled later starts with an empty directory, and catches up from the other nodes.
     - name: Copy the first log entry to a cluster that has not started
       ansible.builtin.copy:
@@ -112,7 +113,7 @@
         mode: "0600"
         directory_mode: "0700"
         force: false
-      when: status.rc != 0 and not configuration_file.stat.exists
+      when: is_first_installation and not configuration_file.stat.exists
 
     # `renew` and the operator edit the installed files, so neither is replaced.
     - name: Install the configuration
@@ -160,6 +161,9 @@
 
     - name: Wait until the cluster is healthy
       ansible.builtin.import_tasks: wait-until-healthy.yml
+
+    - name: Read the status of the started cluster
+      ansible.builtin.import_tasks: read-status.yml
 
     - name: Restart the nodes that run another binary
       ansible.builtin.include_tasks: restart-group.yml
