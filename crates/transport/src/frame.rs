@@ -26,6 +26,17 @@ fn build_frame_error(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
 
+/// Appends the frame of `message` to `buffer`, which a failure leaves unchanged.
+pub fn encode_frame<T: Serialize + ?Sized>(buffer: &mut Vec<u8>, message: &T) -> io::Result<()> {
+    let start = buffer.len();
+    buffer.extend([0; HEADER_BYTES]);
+    let encoded = rmp_serde::encode::write_named(buffer, message).map_err(io::Error::other);
+    let length = encoded.and_then(|()| u32::try_from(buffer.len() - start - HEADER_BYTES).map_err(io::Error::other));
+    let length = length.inspect_err(|_| buffer.truncate(start))?;
+    buffer[start..start + HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+    Ok(())
+}
+
 /// Assembles frames from fragments, without I/O. Its buffer grows with the received bytes, not the declared length.
 #[derive(Default)]
 pub struct FrameDecoder {
@@ -255,17 +266,21 @@ impl FrameWriter {
 
     /// Appends a frame to the queue, which the next `flush`, `send_message` or `write_payload` sends.
     pub fn queue_message<T: Serialize + ?Sized>(&mut self, message: &T) -> io::Result<()> {
-        if !std::mem::replace(&mut self.has_queued_hello, true) {
-            self.queue_message(&Hello::build_local())?;
+        self.queue_hello()?;
+        encode_frame(&mut self.queue, message)
+    }
+
+    fn queue_hello(&mut self) -> io::Result<()> {
+        match std::mem::replace(&mut self.has_queued_hello, true) {
+            true => Ok(()),
+            false => encode_frame(&mut self.queue, &Hello::build_local()),
         }
-        let start = self.queue.len();
-        self.queue.extend([0; HEADER_BYTES]);
-        let encoded = rmp_serde::encode::write_named(&mut self.queue, message).map_err(io::Error::other);
-        let length =
-            encoded.and_then(|()| u32::try_from(self.queue.len() - start - HEADER_BYTES).map_err(io::Error::other));
-        let length = length.inspect_err(|_| self.queue.truncate(start))?;
-        self.queue[start..start + HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
-        Ok(())
+    }
+
+    /// Like `send_message`, for the output of `encode_frame`, which it does not copy. Not cancel safe.
+    pub async fn send_frame(&mut self, frame: &[u8]) -> io::Result<()> {
+        self.queue_hello()?;
+        self.write_payload(frame).await
     }
 
     /// Appends a copy of `payload` to the queue, so that several small payloads share a record and a packet.

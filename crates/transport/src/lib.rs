@@ -30,7 +30,7 @@ pub use admission::{
 pub use backoff::{Backoff, apply_jitter};
 pub use compression::{CpuGovernor, DiskWaitBudget, LinkMeter};
 pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES, RequestTagger, is_handshake_refusal};
-pub use frame::{FrameDecoder, FrameReader, FrameWriter};
+pub use frame::{FrameDecoder, FrameReader, FrameWriter, encode_frame};
 pub use gcm::{GcmKey, TAG_BYTES};
 pub use rate_limiter::RateLimiter;
 pub use record::MAX_PLAINTEXT_BYTES;

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use shardfold_core::download::object::ResultSecrets;
 use shardfold_core::ids::SliceIndex;
-use shardfold_core::protocol::view::{Download, Endpoint};
+use shardfold_core::protocol::download::Locations;
+use shardfold_core::protocol::view::Endpoint;
 use shardfold_core::sum_name::SumName;
 use shardfold_transport::apply_jitter;
 use tokio::time::Instant;
@@ -106,6 +107,8 @@ pub(super) struct Holders {
     pub entries: Vec<Holder>,
     /// The result that the holders' secrets call previous.
     pub previous: Option<SumName>,
+    /// Identifies the last `Locations`.
+    pub locations_hash: u64,
     /// The current holders of each slice.
     listed: Vec<Vec<HolderIndex>>,
     /// The holders that refused a slice or sent it wrong.
@@ -115,17 +118,18 @@ pub(super) struct Holders {
 }
 
 impl Holders {
-    pub fn update_locations(&mut self, download: &Download) {
-        let indexes: Vec<_> = download.endpoints.iter().map(|endpoint| self.register_endpoint(endpoint)).collect();
-        for (&index, secrets) in indexes.iter().zip(&download.secrets) {
+    pub fn update_locations(&mut self, locations: &Locations) {
+        let indexes: Vec<_> = locations.endpoints.iter().map(|endpoint| self.register_endpoint(endpoint)).collect();
+        for (&index, secrets) in indexes.iter().zip(&locations.secrets) {
             let holder = &mut self.entries[index];
             holder.secrets = *secrets;
             holder.down_since = secrets.is_none().then(|| holder.down_since.unwrap_or_else(Instant::now));
         }
-        self.previous = download.previous;
+        self.previous = locations.previous;
         let convert =
             |holders: &[u32]| holders.iter().filter_map(|&index| indexes.get(index as usize)).copied().collect();
-        self.listed = download.slices.iter().map(|location| convert(&location.holders)).collect();
+        self.listed = locations.holders.iter().map(|holders| convert(holders)).collect();
+        self.locations_hash = locations.compute_hash();
     }
 
     pub fn register_endpoint(&mut self, endpoint: &Endpoint) -> HolderIndex {
@@ -168,16 +172,24 @@ impl Holders {
         self.corrupt_copies.get(&(slice, holder)).is_some_and(|&count| count >= MAX_CORRUPT_COPY_COUNT)
     }
 
+    fn is_healthy(&self, slice: SliceIndex, holder: HolderIndex) -> bool {
+        let key = (slice, holder);
+        !self.corrupt_copies.contains_key(&key)
+            && !self.entries[holder].is_failing()
+            && !self.refusals.contains_key(&key)
+    }
+
+    pub fn has_healthy_holder(&self, slice: SliceIndex) -> bool {
+        self.listed[slice.0 as usize].iter().any(|&holder| self.is_healthy(slice, holder))
+    }
+
     /// Leaves out the holders that have just refused `slice`, and those with a corrupt copy while another may send it.
     pub fn list_usable(&self, slice: SliceIndex) -> Vec<HolderIndex> {
         let listed = &self.listed[slice.0 as usize];
         let is_corrupt = |holder| self.corrupt_copies.contains_key(&(slice, holder));
-        let is_healthy = |&holder: &HolderIndex| {
-            !is_corrupt(holder) && !self.entries[holder].is_failing() && !self.refusals.contains_key(&(slice, holder))
-        };
         let is_usable = |&holder: &HolderIndex| {
             self.refusals.get(&(slice, holder)).is_none_or(|failure| failure.last_at.elapsed() >= MAX_BACKOFF)
-                && !(is_corrupt(holder) && listed.iter().any(is_healthy))
+                && !(is_corrupt(holder) && self.has_healthy_holder(slice))
                 && !self.is_exhausted(slice, holder)
         };
         listed.iter().copied().filter(is_usable).collect()

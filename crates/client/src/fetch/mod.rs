@@ -28,7 +28,7 @@ use shardfold_core::ids::{RoundId, SliceIndex};
 use shardfold_core::layout::{LaneType, Layout};
 use shardfold_core::model::Model;
 use shardfold_core::protocol::control::{ReaderId, Request, Response, RoundSelector};
-use shardfold_core::protocol::download::DownloadReport;
+use shardfold_core::protocol::download::{DownloadReport, Locations};
 use shardfold_core::protocol::view::{Download, ResultVersion};
 
 pub(crate) use self::local::LocalCopy;
@@ -385,6 +385,28 @@ impl Client {
         self.get_download(RoundSelector::Exactly(download.name.round), download.get_version(), reader).await
     }
 
+    /// Renews the pin of `reader`, and returns the current locations if their hash is not `known_hash`. Unless `is_urgent`,
+    /// a busy leader withholds them.
+    async fn renew_download(
+        &self,
+        download: &Download,
+        reader: ReaderId,
+        known_hash: u64,
+        is_urgent: bool,
+    ) -> Result<Option<Arc<Locations>>> {
+        let request = Request::RenewDownload { name: download.name, reader, known_hash, is_urgent };
+        match self.poll_until(request, |response| *response != Response::Pending).await {
+            Ok(Response::Done) => Ok(None),
+            Ok(response) => expect_response!(response, Response::Locations(locations) => Some(locations)),
+            // A coordinator before 0.8.0 renews only with the whole manifest.
+            Err(error) if error.code == ErrorCode::UpgradeRequired => {
+                let current = self.refresh_download(download, reader).await?;
+                current.check_name(download.name).map(|()| Some(Arc::new(Locations::from(&current))))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
     /// Lets retention delete `round` now. If the call fails, the reader's pin expires by itself.
     pub(crate) async fn release_download(&self, round: RoundId, reader: ReaderId, report: Option<DownloadReport>) {
         if let Err(error) = self.control.call(&Request::ReleaseDownload { round, reader, report }, Duration::ZERO).await
@@ -396,9 +418,14 @@ impl Client {
     /// Keeps `result` from deletion during `work`. A transfer does that itself.
     async fn run_pinned<T>(&self, result: &RoundResult, work: impl Future<Output = T>) -> T {
         let renewing = async {
+            let mut known_hash = Locations::from(&result.download).compute_hash();
             loop {
                 tokio::time::sleep(PIN_RENEWAL_INTERVAL).await;
-                let _ = self.refresh_download(&result.download, result.reader).await;
+                if let Ok(Some(locations)) =
+                    self.renew_download(&result.download, result.reader, known_hash, false).await
+                {
+                    known_hash = locations.compute_hash();
+                }
             }
         };
         tokio::select! {

@@ -95,7 +95,7 @@ impl Transfer {
         options: &FetchOptions,
     ) -> Arc<Self> {
         let (mut scheduler, mut needed_bytes) = (Scheduler::default(), 0);
-        scheduler.holders.update_locations(download);
+        scheduler.holders.update_locations(&download.into());
         scheduler.initial_stream_count = download.ticket.connection_count.into();
         for &slice in slices {
             let byte_count = geometry.count_sum_bytes(get_key(download, slice));
@@ -181,7 +181,7 @@ impl Transfer {
 
     /// Renews the reader's pin and follows moved slices. Returns only when the round can no longer be read.
     async fn refresh_locations(&self, reader: ReaderId) -> Error {
-        let (round, mut renewed_at) = (self.download.name.round, Instant::now());
+        let mut renewed_at = Instant::now();
         loop {
             sleep(REVIEW_INTERVAL).await;
             if !std::mem::take(&mut self.scheduler.lock().needs_locations)
@@ -189,13 +189,21 @@ impl Transfer {
             {
                 continue;
             }
-            match self.client.refresh_download(&self.download, reader).await {
-                Ok(download) if download.name == self.download.name => {
-                    self.scheduler.lock().holders.update_locations(&download)
+            let (known_hash, is_urgent) = {
+                let Scheduler { holders, slices, .. } = &*self.scheduler.lock();
+                (
+                    holders.locations_hash,
+                    slices.list_slices().into_iter().any(|slice| !holders.has_healthy_holder(slice)),
+                )
+            };
+            match self.client.renew_download(&self.download, reader, known_hash, is_urgent).await {
+                Ok(Some(locations)) => self.scheduler.lock().holders.update_locations(&locations),
+                Ok(None) => {}
+                // The holders serve reads without the coordinators. A reader that has lost its pin, in a pause or with the
+                // leader, may have lost its invitation too, and a download that has begun may still finish.
+                Err(error) if error.code.is_retryable() || error.code == ErrorCode::NotInvited => {
+                    tracing::debug!("cannot refresh the locations: {error}")
                 }
-                Ok(_) => return Error::new(ErrorCode::Expired, format!("round {round} now has another result")),
-                // The holders serve reads without the coordinators.
-                Err(error) if error.code.is_retryable() => tracing::debug!("cannot refresh the locations: {error}"),
                 Err(error) => return error,
             }
             renewed_at = Instant::now();

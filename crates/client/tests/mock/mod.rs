@@ -225,7 +225,7 @@ impl MockCluster {
                     is_test_read_requested: state.is_site_waiting,
                 })
             }
-            Request::GetDownload { .. } if state.is_round_deleted => {
+            Request::GetDownload { .. } | Request::RenewDownload { .. } if state.is_round_deleted => {
                 Response::Error(Error::new(ErrorCode::Expired, "round 1 was deleted"))
             }
             Request::GetDownload { .. } => Response::Download(self.download.clone().into()),

@@ -73,7 +73,13 @@ fn reveals_outcome(request: &Request, response: &Response) -> bool {
         ) => {
             matches!(view.state, RoundState::Committed | RoundState::Aborted)
         }
-        (Request::Offer { .. } | Request::ReleaseDownload { .. } | Request::Recover(_), Response::Done) => false,
+        (
+            Request::Offer { .. }
+            | Request::RenewDownload { .. }
+            | Request::ReleaseDownload { .. }
+            | Request::Recover(_),
+            Response::Done,
+        ) => false,
         (_, Response::Error(error)) => {
             !matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Unavailable | ErrorCode::Overloaded)
         }
@@ -108,6 +114,7 @@ fn reveals_live_round(request: &Request, response: &Response) -> bool {
 fn needs_no_later_change(request: &Request, response: &Response, last_ended_round: RoundId) -> bool {
     match (request, response) {
         (_, Response::Download(download)) => download.name.round <= last_ended_round,
+        (Request::RenewDownload { name, .. }, Response::Locations(_)) => name.round <= last_ended_round,
         (_, Response::Model { name, .. }) => name.origin <= last_ended_round,
         (_, Response::Rounds(rounds)) => rounds.iter().all(|summary| summary.round <= last_ended_round),
         (_, Response::Error(Error { code: ErrorCode::DiskFull, .. })) | (Request::ReportCertificate(_), _) => true,

@@ -9,6 +9,7 @@ mod history_reader;
 mod keys;
 mod leadership;
 mod mirrors;
+mod pacing;
 mod record_holders;
 mod recovery;
 mod removals;
@@ -60,6 +61,7 @@ pub struct Service {
     /// Held from the check of a removal until it is applied, so that two do not count on each other's node.
     removal_lock: tokio::sync::Mutex<()>,
     connections: ConnectionTable,
+    pacer: pacing::ResponsePacer,
     pub keys: Keys,
     pub metrics: Metrics,
 }
@@ -75,6 +77,7 @@ impl Service {
             mirrors: Mirrors::default(),
             removal_lock: Default::default(),
             connections,
+            pacer: Default::default(),
             keys,
             metrics,
         }

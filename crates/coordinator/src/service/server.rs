@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Service;
 use super::connections::Pool;
+use super::pacing::ResponsePacer;
 use crate::clock::get_boot_time;
 use crate::consensus::{ClientKind, PeerSession};
 
@@ -32,7 +33,7 @@ const MAX_SITE_REQUEST_BYTES: usize = 128 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const ENROLLMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time within which the peer must take a response, which can be a model's whole layout.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The threads of the sites' handshakes and requests. Raft and the aggregators' reports never wait in their run queue.
 struct SiteRuntime(Option<Runtime>);
@@ -143,21 +144,36 @@ async fn serve_requests(
                     leadership.record_site_release(site, &hello.release);
                     unrecorded_site = None;
                 }
-                match check_hello(service, identity.as_ref(), &reader) {
+                let (caller, socket) = (identity.as_ref(), reader.get_socket());
+                let response = match check_hello(service, caller, &reader) {
                     Ok(()) => {
                         service
-                            .handle_remote_request(
-                                identity.as_ref(),
-                                request,
-                                attempt,
-                                poll_ms,
-                                reader.get_socket(),
-                                &mut relay_client,
-                            )
+                            .handle_remote_request(caller, request, attempt, poll_ms, socket, &mut relay_client)
                             .await
                     }
                     Err(error) => Response::Error(error),
+                };
+                if let Some(site @ Identity::Site { .. }) = caller
+                    && ResponsePacer::is_paced(&response)
+                {
+                    // Boxed, so that the tasks of site connections do not reserve the memory of these futures.
+                    let handling = Box::pin(service.handle_remote_request(
+                        caller,
+                        request,
+                        attempt,
+                        poll_ms,
+                        socket,
+                        &mut relay_client,
+                    ));
+                    Box::pin(service.pacer.send_response((&mut writer, socket), poll_ms, request, response, handling))
+                        .await?;
+                    (sent_after_ms, is_repetition) = (get_boot_time(), false);
+                    if service.is_revoked(site) {
+                        return Ok(());
+                    }
+                    continue;
                 }
+                response
             }
         };
         let announced_ms = std::mem::replace(&mut poll_ms, service.choose_poll_ms(identity.as_ref()));

@@ -18,7 +18,7 @@ const ENCODINGS: [(Option<Format>, &str); 4] =
     [(None, "raw"), (Some(Format::F32), "f32"), (Some(Format::BF16), "bf16"), (Some(Format::F16), "f16")];
 
 /// An aggregator's root secret, its secret for one result, or an object's AES-256 key.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Secret(#[serde(with = "serde_bytes")] pub [u8; 32]);
 
 impl fmt::Debug for Secret {
@@ -39,7 +39,7 @@ impl Secret {
 }
 
 /// One holder's secrets for the results of a `Download`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ResultSecrets {
     pub result: Secret,
     pub frozen: Option<Secret>,

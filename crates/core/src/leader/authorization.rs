@@ -54,6 +54,7 @@ fn get_required_role(request: &Request) -> OperatorRole {
         | Request::ExplainRound { .. }
         | Request::GetReceipt { .. }
         | Request::GetDownload { .. }
+        | Request::RenewDownload { .. }
         | Request::ReportDownload(_)
         | Request::ReleaseDownload { .. }
         | Request::ListRoundRecords { .. }
@@ -121,6 +122,7 @@ pub(super) fn authorize_request(state: &ClusterState, identity: &Identity, reque
         | Request::ListRoundsBefore { .. }
         | Request::GetReceipt { .. }
         | Request::GetDownload { .. }
+        | Request::RenewDownload { .. }
         | Request::ReportDownload(_)
         | Request::ReleaseDownload { .. } => matches!(identity, Identity::Operator { .. } | Identity::Site { .. }),
         Request::FailStep { .. } | Request::Register { .. } => matches!(identity, Identity::Aggregator(_)),

@@ -209,6 +209,12 @@ impl Leader {
                     action => Ok(action),
                 }
             }
+            (_, &Request::RenewDownload { name, reader, known_hash, .. }) if let Some(identity) = caller => {
+                match self.handle_renewal(state, identity, name, reader, known_hash, false)? {
+                    NextAction::Propose(_) => Ok(NextAction::Respond(Response::Done)),
+                    action => Ok(action),
+                }
+            }
             (Outcome::Done | Outcome::Generation(_), _) => Ok(NextAction::Respond(Response::Done)),
         });
         action.unwrap_or_else(|error| NextAction::Respond(Response::Error(error)))
@@ -308,6 +314,9 @@ impl Leader {
             Request::ListRoundsBefore { round } => NextAction::ReadHistory(HistoryPage::Summaries { before: *round }),
             Request::GetDownload { selector, reader, version } => {
                 self.handle_download(state, identity, *selector, *reader, *version, may_wait)?
+            }
+            &Request::RenewDownload { name, reader, known_hash, .. } => {
+                self.handle_renewal(state, identity, name, reader, known_hash, may_wait)?
             }
             Request::ReportDownload(report) => {
                 self.download_order.record_report(identity, report, false);

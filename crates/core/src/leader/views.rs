@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use super::Leader;
 use super::aggregators::{Aggregator, AggregatorIndex, compute_hash};
 use super::copies::iterate_digests;
+use super::downloads::{Manifest, ManifestKey};
 use super::outliers::find_outliers;
 use super::site_monitor::Probe;
 use crate::cluster::{Acceptance, ClusterState, Round};
 use crate::download::object::{ResultSecrets, Secret};
+use crate::download::order::Ticket;
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
@@ -181,7 +184,7 @@ impl Leader {
         model: &Model,
         reader: &Identity,
         version: Option<ResultVersion>,
-    ) -> Result<Download> {
+    ) -> Result<Arc<Manifest>> {
         let id = round.shape.round;
         // Aggregators serve a sum only by its name, which hashes the other sites' offers and so cannot be guessed.
         if !round.is_readable_by(reader) {
@@ -196,6 +199,16 @@ impl Leader {
             check_client_support(round, reader)?;
         }
         let manifest = select_result(outputs, version);
+        let mut earlier = state
+            .iterate_hot_results()
+            .filter(|(kept, _)| kept.shape.round < id && kept.is_readable_by(reader))
+            .filter(|(kept, _)| state.find_model_name(kept.shape.round) == state.find_model_name(id));
+        let previous = earlier.next_back().map(|(_, kept)| select_result(kept, version).name);
+        let previous = previous.filter(|name| state.check_read_access(name.round, reader).is_ok());
+        let key = ManifestKey { name: manifest.name, previous, is_operator: reader.is_operator(), version };
+        if let Some(cached) = self.manifests.find_manifest(&key, self.clock.get_now()) {
+            return Ok(cached);
+        }
         let mut endpoints: Vec<Endpoint> = Vec::new();
         let (mut endpoint_indexes, mut root_secrets) = (BTreeMap::new(), Vec::new());
         let mut locate_slices = |manifest: &Acceptance| {
@@ -248,24 +261,17 @@ impl Leader {
             accepted.extend(members.map(|(&site, member)| (site, member.offer)));
         }
         let layout_id = model.vector.layout_id;
-        let mut earlier = state
-            .iterate_hot_results()
-            .filter(|(kept, _)| kept.shape.round < id && kept.is_readable_by(reader))
-            .filter(|(kept, _)| state.find_model_name(kept.shape.round) == state.find_model_name(id));
-        let previous = earlier.next_back().map(|(_, kept)| select_result(kept, version).name);
-        let previous = previous.filter(|name| state.check_read_access(name.round, reader).is_ok());
-        let ticket = self.issue_ticket(state, reader);
         let derive_secrets = |root: Secret| ResultSecrets {
             result: root.derive_result_secret(manifest.name),
             frozen: frozen.map(|first| root.derive_result_secret(first.name)),
             previous: previous.map(|name| root.derive_result_secret(name)),
         };
-        Ok(Download {
+        let download = Download {
             caches: state.list_caches(),
             secrets: root_secrets.into_iter().map(|root| root.map(derive_secrets)).collect(),
             frozen,
             previous,
-            ticket,
+            ticket: Ticket::LAST,
             name: manifest.name,
             kind: round.shape.kind,
             rounding: round.get_result_rounding().filter(|_| manifest.name == outputs.name).cloned(),
@@ -275,6 +281,7 @@ impl Leader {
             slices,
             step,
             state: state_sums,
-        })
+        };
+        Ok(self.manifests.add_manifest(key, download, self.clock.get_now()))
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::access::{AccessChange, AccessView, CertificateRecord, TrustedCas};
 use super::archive::{ArchiveChange, ArchiveDestination};
 use super::assignment::{Assignment, AssignmentCursor};
-use super::download::DownloadReport;
+use super::download::{DownloadReport, Locations};
 use super::metadata::{
     BackupCursor, BackupRecord, MetadataChunk, MetadataHead, MetadataPart, Position, PositionReport, RecoveryOptions,
 };
@@ -101,6 +101,9 @@ pub enum Request {
         #[serde(default)]
         version: Option<ResultVersion>,
     },
+    /// Extends that delay for the reader of `name`. Replies `Locations` if their hash is not `known_hash`, or else `Done`.
+    /// Unless `is_urgent`, a coordinator that is sending many of them also replies `Done`.
+    RenewDownload { name: SumName, reader: ReaderId, known_hash: u64, is_urgent: bool },
     /// Ends the delay that the `GetDownload` of this identity and `reader` caused. Replies `Done`.
     ReleaseDownload { round: RoundId, reader: ReaderId, report: Option<DownloadReport> },
     /// A running download's rates. Replies `Ticket`.
@@ -281,7 +284,7 @@ pub struct RequestTag {
 /// A random number that separates the concurrent downloads of one identity.
 pub type ReaderId = u64;
 
-/// How long `GetDownload` keeps a round from being deleted by retention. Readers repeat the call to extend it.
+/// How long `GetDownload` keeps a round from being deleted by retention. Readers extend it with `RenewDownload`.
 pub const READER_PIN_MS: u64 = 30_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -325,6 +328,7 @@ pub enum Response {
     RecordGaps(super::records::RecordGaps),
     Receipt(SignedReceipt),
     Download(Box<Download>),
+    Locations(Arc<Locations>),
     Ticket(Ticket),
     Explanation(Explanation),
     Sites(Vec<SiteInfo>),

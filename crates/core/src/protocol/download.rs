@@ -1,11 +1,13 @@
 //! The messages of a download. Blocks are those of `download::tree`.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shardfold_codec::{Codec, Format};
 
-use crate::download::object::Secret;
+use super::view::{Download, Endpoint};
+use crate::download::object::{ResultSecrets, Secret};
 use crate::download::order::Priority;
 use crate::error::Error;
 use crate::sum_name::{SumKey, SumName};
@@ -107,4 +109,32 @@ pub struct DownloadReport {
     pub peak_rate: Option<u64>,
     /// The part of the result that has arrived.
     pub received_fraction: f32,
+}
+
+/// The part of a `Download` that can change while a result is read.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Locations {
+    pub endpoints: Vec<Endpoint>,
+    pub secrets: Vec<Option<ResultSecrets>>,
+    pub previous: Option<SumName>,
+    /// `SliceLocation::holders` of each slice.
+    pub holders: Vec<Vec<u32>>,
+}
+
+impl Locations {
+    /// A reader whose build computes another value only receives locations that it already has.
+    pub fn compute_hash(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one(self)
+    }
+}
+
+impl From<&Download> for Locations {
+    fn from(download: &Download) -> Self {
+        Self {
+            endpoints: download.endpoints.clone(),
+            secrets: download.secrets.clone(),
+            previous: download.previous,
+            holders: download.slices.iter().map(|slice| slice.holders.clone()).collect(),
+        }
+    }
 }

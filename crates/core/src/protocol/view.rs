@@ -224,7 +224,13 @@ pub struct Download {
 impl Download {
     /// Returns what selects this result again.
     pub fn get_version(&self) -> ResultVersion {
-        if self.name.kind == SumKind::Unrounded { ResultVersion::Unrounded } else { ResultVersion::Served }
+        ResultVersion::from_name(self.name)
+    }
+
+    /// Fails unless it is the manifest of `name`. After a recovery, a round's number can have another result.
+    pub fn check_name(&self, name: SumName) -> Result<(), Error> {
+        let build_error = || Error::new(ErrorCode::Expired, format!("round {} now has another result", name.round));
+        (self.name == name).then_some(()).ok_or_else(build_error)
     }
 }
 
@@ -235,6 +241,12 @@ pub enum ResultVersion {
     #[default]
     Served,
     Unrounded,
+}
+
+impl ResultVersion {
+    pub fn from_name(name: SumName) -> Self {
+        if name.kind == SumKind::Unrounded { Self::Unrounded } else { Self::Served }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

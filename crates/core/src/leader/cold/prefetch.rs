@@ -89,6 +89,9 @@ pub fn list_requested_cold_rounds(state: &ClusterState, identity: &Identity, req
             };
             select_cold_rounds(state, id.into_iter().chain(id.and_then(|id| find_frozen_round(state, id))))
         }
+        Request::RenewDownload { name, .. } => {
+            select_cold_rounds(state, std::iter::once(name.round).chain(find_frozen_round(state, name.round)))
+        }
         Request::GetStatus | Request::WaitUnarchivedRound(_) => {
             select_cold_rounds(state, iterate_current_rounds(state))
         }
