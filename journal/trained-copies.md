@@ -50,8 +50,7 @@ SGD and Adam at learning rates from 1e-5 to 1, F32 and BF16, 1 and 8 steps, rand
 A third of the federations have a rollback, which is more than users will. The mapping's two misses and the iterate's four are BF16 weights with Adam at 1e-5, where a step changes few values.
 The six misses after a scalar diverge to NaN, which `submit` refuses. [N288](bugs/N288-copies-without-matching-sample.md) has the rules for noise, flat buffers, arrays and replaced layers.
 
-DeepSpeed needs no refusal: each of its wrappers has `refresh_fp32_params`. Only some link a parameter to its master, so the loop finds the
-engine among the live modules. ZeRO stage 3 has flat partitions, which [are split into rectangles](trainer.md#zero-stage-3).
+DeepSpeed needs no refusal: the loop [refreshes its master weights](deepspeed-masters.md). ZeRO stage 3 has flat partitions, which [are split into rectangles](trainer.md#zero-stage-3).
 
 ## Mappings of copies
 

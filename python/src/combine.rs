@@ -23,7 +23,7 @@ use crate::tensors::{Lease, LeasedMemory, ViewOpener};
 /// How often a waiting thread takes the GIL to handle signals and report progress.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The buffers of one chunk fit in a core's L2 cache.
-const CHUNK_ELEMENT_COUNT: usize = 1 << 16;
+pub const CHUNK_ELEMENT_COUNT: usize = 1 << 16;
 /// Each copy from or to a device takes the GIL.
 const DEVICE_CHUNK_ELEMENT_COUNT: usize = 1 << 20;
 /// More threads add buffers, and no memory bandwidth.

@@ -41,6 +41,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(ranks::generate_rank_credentials, module)?)?;
     module.add_function(wrap_pyfunction!(combine::run_pass, module)?)?;
     module.add_function(wrap_pyfunction!(combine::has_only_zeros, module)?)?;
+    module.add_function(wrap_pyfunction!(residual::round_values, module)?)?;
     module.add_function(wrap_pyfunction!(check_metrics, module)?)?;
     module.add_class::<storage::Storage>()?;
     module.add_class::<client::Client>()?;

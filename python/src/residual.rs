@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
-use bytemuck::cast_slice_mut;
+use bytemuck::{cast_slice, cast_slice_mut};
 use pyo3::prelude::*;
-use shardfold_client::{MemoryTensor, RangeSource};
+use serde_json::json;
+use shardfold_client::{MemoryTensor, RangeSink, RangeSource};
 use shardfold_core::error::Result;
 use shardfold_core::update_kind::UpdateDtype;
 
+use crate::combine::CHUNK_ELEMENT_COUNT;
+use crate::errors::{convert_error, parse_arguments};
 use crate::storage::TensorView;
 use crate::strided::StridedMemory;
-use crate::tensors::{LeasedMemory, ViewOpener};
+use crate::tensors::{Lease, LeasedMemory, ViewOpener};
 
 /// `shardfold._site_loop.feedback.RoundedPart`.
 #[derive(FromPyObject)]
@@ -65,4 +68,27 @@ impl Residual {
         groups.resize(length + byte_count / 4, 0.0);
         self.tensor.read_range(offset as u64, cast_slice_mut(&mut groups[length..]))
     }
+}
+
+/// Rounds the whole float32 tensor `view` in place, and returns whether that has changed a value.
+/// A chunk with NaN or infinity stays unchanged, so that `submit` refuses it.
+#[pyfunction]
+pub fn round_values(py: Python<'_>, view: TensorView, dtype: &str) -> PyResult<bool> {
+    let (dtype, lease): (UpdateDtype, _) = (parse_arguments(&json!(dtype).to_string())?, Lease::default());
+    let round_chunks = || {
+        let (memory, element_count, mut has_changed) = (lease.opener.open_view(&view), view.count_elements(), false);
+        for first_index in (0..element_count).step_by(CHUNK_ELEMENT_COUNT) {
+            let offset = (first_index * size_of::<f32>()) as u64;
+            let mut values = vec![0f32; CHUNK_ELEMENT_COUNT.min(element_count - first_index)];
+            memory.read_range(offset, cast_slice_mut(&mut values))?;
+            let mut rounded = values.clone();
+            dtype.round_values(cast_slice_mut(&mut rounded));
+            if values.iter().all(|value| value.is_finite()) && rounded != values {
+                memory.write_range(offset, cast_slice(&rounded))?;
+                has_changed = true;
+            }
+        }
+        Ok(has_changed)
+    };
+    py.detach(round_chunks).map_err(convert_error)
 }

@@ -56,6 +56,8 @@ class Downloader:
         self.first_digest = first_digest
         """Identifies the frozen tensors that the site has loaded itself."""
         self.has_model_changed = False
+        self.may_round_frozen = skip_frozen
+        """Whether a frozen tensor of the site may be narrower than the cluster's."""
         self._options = options
         self._on_change = on_change
         self._executor = ThreadPoolExecutor(1, "shardfold-download")
@@ -113,23 +115,24 @@ class Downloader:
         result, local_description = result.add_ties(copies), separate_copies(description, copies)
         model = LocalModel(shards, local_description, self._tied)
         specs = append_copies(json.loads(result.encode_tensor_specs()), copies)
-        buffers = model.allocate_buffers(self._pool, specs, has_frozen, may_round_frozen=self._skip_frozen)
+        buffers = model.allocate_buffers(self._pool, specs, has_frozen, self.may_round_frozen)
         targets = Shards(buffers, buffers.parts)
         # What a download reads from its target is its reference.
         for name, view in previous.tensors.items() if previous else ():
             if name in buffers and view._replace(storage=buffers[name].storage) == buffers[name]:
                 targets[name] = buffers[name]._replace(reference=view.storage)
 
-        def check_frozen_tensors() -> None:
+        def check_tensors() -> None:
+            model.check_precision()
             model.check_frozen_shapes()
             if self._skip_frozen:
                 check_skipped_memory(shards, description)
 
         with client._start_collective(targets, group) as collective:
             if collective:
-                collective.exchange.gather_results("the check of frozen tensors", check_frozen_tensors)
+                collective.exchange.gather_results("the check of the tensors", check_tensors)
             else:
-                check_frozen_tensors()
+                check_tensors()
             client._write_result(result, targets, collective, **self._options)
         opened_at_ms = client.get_round(result.round)["opened_at_ms"]
         return Base(result.round, opened_at_ms, description, buffers, local_description)

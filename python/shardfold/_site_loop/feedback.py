@@ -4,7 +4,7 @@ The loop keeps that delta as it was before the rounding. The cluster's records d
 continue, so no state of the site can count a residual twice. journal/error-feedback.md has the alternatives.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import replace
 from functools import partial
@@ -13,11 +13,12 @@ from typing import NamedTuple
 
 from shardfold import _native
 from shardfold._ranks import open_source
-from shardfold._sharding import list_parts
+from shardfold._sharding import Shards, list_parts
 from shardfold._site_loop.buffers import BufferPool, Buffers
 from shardfold._site_loop.model import STATISTICS_SUFFIXES
 from shardfold._site_loop.passes import Job
 from shardfold._site_loop.rounds import find_last_contribution
+from shardfold._site_loop.shared_memory import SharedRange, round_shared_values
 from shardfold._site_loop.updates import DamagedUpdateError, PendingUpdate, UpdateFiles, UpdateStore
 from shardfold._site_loop.worker import Worker, logger
 from shardfold._tensors import TensorView, compute_byte_strides
@@ -89,20 +90,28 @@ class ErrorFeedback:
         self._saves.shutdown()
         self._committed = self._offered = self._saving = None
 
-    def add_residual(self, update: PendingUpdate, round: int) -> Buffers:
+    def add_residual(self, update: PendingUpdate, round: int) -> Shards:
         """Returns the values to submit to `round`. They are the same after a restart."""
-        worker = self._worker
-        if not self._is_enabled or update.header.kind != "deltas":
-            return update.tensors
+        worker, tensors, ranges = self._worker, update.tensors, update.shared_ranges
+        if update.header.kind != "deltas":
+            return tensors
         view = worker.run_on_first_rank("the lookup of the format", lambda: worker.client.get_round(round))
-        tensors = update.tensors
-        if previous := self._find_previous(view, tensors):
-            tensors = worker.run_locally("the sum of the residual", partial(self._sum, tensors, *previous))
+        if not self._is_enabled:
+            return self._round_shared(tensors, ranges, view)
+        if previous := self._find_previous(view, tensors, ranges):
+            add_values = partial(self._sum, tensors, ranges, *previous)
+            tensors = worker.run_locally("the sum of the residual", add_values)
+        submitted = self._round_shared(tensors, ranges, view)
         if view["update_dtype"] != "f32":
             self._offered = PendingUpdate(replace(update.header, serial=round), tensors)
             # The update and the previous residual give these values again, so the offer need not wait.
             self._saving = self._saves.submit(self._files.save_update, self._offered) if self._files else None
-        return tensors
+        return submitted
+
+    def _round_shared(self, tensors: Buffers, ranges: Sequence[SharedRange], view: RoundView) -> Shards:
+        round_values = partial(round_shared_values, tensors, ranges, view["update_dtype"], self._pool)
+        rounded = self._worker.run_locally("the rounding of shared values", round_values)
+        return Shards({**tensors, **rounded}, tensors.parts)
 
     def record_commit(self) -> None:
         """Runs before the committed update's files are deleted, and `delete_earlier_files` after that."""
@@ -143,7 +152,9 @@ class ErrorFeedback:
             for rank_count, paths in directories.items()
         }
 
-    def _find_previous(self, view: RoundView, delta: Buffers) -> tuple[Buffers, RoundView] | None:
+    def _find_previous(
+        self, view: RoundView, delta: Buffers, ranges: Sequence[SharedRange]
+    ) -> tuple[Buffers, RoundView] | None:
         """Returns the site's last delta in the history of `view`, sharded like `delta`, and its round."""
         worker, committed = self._worker, self._committed
 
@@ -171,7 +182,7 @@ class ErrorFeedback:
         for rank_count in sorted(count for round, count in saved if round == last_view["round"]):
             load_values = partial(self._load_values, last_view["round"], rank_count, delta)
             tensors = worker.run_locally("the restore of the residual", load_values)
-            if self._is_included(tensors, last_view):
+            if self._is_included(self._round_shared(tensors, ranges, last_view), last_view):
                 return tensors, last_view
         if last_view["round"] in rounds:
             logger.warning(
@@ -202,7 +213,7 @@ class ErrorFeedback:
                 _native.run_pass(list(iterate_overlap_jobs(source, tensors)), False)
         return tensors
 
-    def _is_included(self, tensors: Buffers, view: RoundView) -> bool:
+    def _is_included(self, tensors: Shards, view: RoundView) -> bool:
         """Repeats the offer, which a committed round confirms only if it has the accepted update's digest."""
         worker, offer = self._worker, view["offers"][0]
 
@@ -223,7 +234,9 @@ class ErrorFeedback:
             return False
         return True
 
-    def _sum(self, delta: Buffers, previous: Buffers, previous_view: RoundView) -> Buffers:
+    def _sum(
+        self, delta: Buffers, ranges: Sequence[SharedRange], previous: Buffers, previous_view: RoundView
+    ) -> Buffers:
         client, group = self._worker.client, self._worker.group
         description = client.describe_model(previous_view["round"])
         averaged = {spec["name"] for spec in description["tensors"] if spec["is_averaged"]}
@@ -241,8 +254,15 @@ class ErrorFeedback:
                 return delta
             total = self._pool.allocate_buffers(delta.specs, delta.parts)
             jobs: list[tuple[Job, RoundedPart | None]] = []
+            residuals = round_shared_values(previous, ranges, previous_view["update_dtype"], self._pool)
+            _native.run_pass(
+                [Job([view], [view], "F32", previous[name]) for name, view in residuals.items()], False
+            )
             for name, view in total.items():
                 stored_name = stored_names.get(name)
+                if name in residuals:
+                    jobs.append((Job([view], [delta[name], residuals[name]], view.dtype), None))
+                    continue
                 if view.dtype != "F32" or stored_name is None or stored_name.endswith(STATISTICS_SUFFIXES):
                     jobs.append((Job([view], [delta[name]], view.dtype), None))
                     continue

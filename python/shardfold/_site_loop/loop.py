@@ -1,6 +1,7 @@
 """The training thread's side of the site loop."""
 
 import secrets
+import sys
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -16,13 +17,20 @@ from shardfold._metrics import Metrics, convert_metrics
 from shardfold._progress import ProgressOption
 from shardfold._ranks import Collective
 from shardfold._sharding import Shards, select_shards
-from shardfold._site_loop.buffers import BufferPool
+from shardfold._site_loop.buffers import BufferPool, Buffers
 from shardfold._site_loop.checkpoints import Checkpoints
-from shardfold._site_loop.copies import check_tied_copies
+from shardfold._site_loop.copies import (
+    check_tied_copies,
+    describe_positions,
+    find_resharded_copies,
+    separate_copies,
+)
 from shardfold._site_loop.downloader import Base, Downloader
 from shardfold._site_loop.feedback import ErrorFeedback
 from shardfold._site_loop.frozen import FrozenTensors
+from shardfold._site_loop.masters import MasterWeights, select_master_names
 from shardfold._site_loop.model import LocalModel, omit_statistics
+from shardfold._site_loop.resharding import Resharder
 from shardfold._site_loop.rounds import (
     check_result_kind,
     find_last_result,
@@ -39,13 +47,19 @@ from shardfold._site_loop.sources import (
     describe_adapter_remedy,
     find_site_group,
     list_model_tensors,
+    list_source_tensors,
     list_sources,
     load_state_dict,
-    needs_masters,
 )
 from shardfold._site_loop.staging import UpdateBuilder
 from shardfold._site_loop.training import TrainingCheck
-from shardfold._site_loop.updates import FROZEN_DIGEST_NAME, PendingUpdate, UpdateHeader, UpdateStore
+from shardfold._site_loop.updates import (
+    FROZEN_DIGEST_NAME,
+    REPLACED_DIGEST,
+    PendingUpdate,
+    UpdateHeader,
+    UpdateStore,
+)
 from shardfold._site_loop.uploader import Uploader
 from shardfold._site_loop.worker import (
     MAX_RETRY_DELAY_SECONDS,
@@ -145,7 +159,7 @@ class SiteLoop:
         self._transfer_options = {"max_rate": max_rate, "progress": progress}
         if group is None and is_instance(model, "torch.distributed.fsdp", "FullyShardedDataParallel"):
             raise build_argument_error("a FullyShardedDataParallel model needs group= with the site's ranks")
-        self._source_index, self._uses_masters = 0, False
+        self._source_index, self._masters = 0, MasterWeights()
         self._group = find_site_group(model) if group is None else group
         self._cleanup: ExitStack | None = None
 
@@ -195,20 +209,65 @@ class SiteLoop:
             cleanup.callback(self._uploader.close)
             self._builder = UpdateBuilder(pool, saves, may_stage=bool(self._store) and not self._low_memory)
             cleanup.callback(self._builder.close)
-            for update in self._uploader.restore_updates(
-                self._checkpoints.number if self._checkpoints else 0
-            ):
-                logger.info("Resuming the update that was trained from round %d", update.header.base)
-                self._uploads.append((update, self._uploader.start_upload(update, is_saved=True)))
-            self._serial = max((update.header.serial for update, _ in self._uploads), default=0)
             worker = Worker(self._client, self._group, f"{loop_id}/download")
             self._downloader = Downloader(
                 worker, pool, self._tied, self._skip_frozen, self._read_frozen_digest(), options, on_change
             )
             cleanup.callback(self._downloader.close)
+            for update in self._restore_updates(self._store) if self._store else ():
+                logger.info("Resuming the update that was trained from round %d", update.header.base)
+                self._uploads.append((update, self._uploader.start_upload(update, is_saved=True)))
+            self._serial = max((update.header.serial for update, _ in self._uploads), default=0)
             self._start_download()
             self._cleanup = cleanup.pop_all()
         return self
+
+    def _restore_updates(self, store: UpdateStore) -> list[PendingUpdate]:
+        checkpoint_number = self._checkpoints.number if self._checkpoints else 0
+        resharder = Resharder(self._worker, store, partial(self._allocate_update, store.pool))
+        updates = self._uploader.restore_updates(checkpoint_number)
+        for update in updates:
+            resharder.reshard_delta(update)
+        updates = resharder.adopt_updates(updates, checkpoint_number)
+        for update in updates:
+            if update.header.kind == "deltas" and (model := self._match_saved_update(update.header)):
+                ranges = model.find_shared_ranges()
+                update.shared_ranges = [item for item in ranges if item.views.keys() <= update.tensors.keys()]
+        return updates
+
+    def _match_saved_update(self, header: UpdateHeader) -> LocalModel | None:
+        """Returns None unless the update is this site's, and the ranks have the tensors of its model."""
+
+        def describe_base() -> ModelDescription | None:
+            base = find_round(self._client, header.base)
+            if (header.site, header.base_opened_at_ms) != (self._site, base and base["opened_at_ms"]):
+                return None
+            return self._client.describe_model(header.base)
+
+        worker = self._worker
+        if (description := worker.run_on_first_rank("the model of a saved update", describe_base)) is None:
+            return None
+        self._switch_source(description)
+        shards = worker.run_locally("the list of tensors", self._select_shards)
+        tied = {**description["tied"], **self._tied}
+        positions = worker.run_on_all_ranks("the tie check", lambda: describe_positions(shards, tied))
+        copies = find_resharded_copies(positions, tied)
+        model = worker.run_locally(
+            "the model check", lambda: LocalModel(shards, separate_copies(description, copies), self._tied)
+        )
+        updated = model.select_updated_shards()
+        names = worker.run_on_all_ranks(
+            "the name exchange", lambda: None if updated is None else list(updated)
+        )
+        expected_names = {spec["name"] for spec in description["tensors"]}
+        return model if None not in names and expected_names <= set(chain(*filter(None, names))) else None
+
+    def _allocate_update(self, pool: BufferPool, header: UpdateHeader) -> Buffers | None:
+        model = self._match_saved_update(header)
+        if model is None or (shards := model.select_updated_shards()) is None:
+            return None
+        allocate = partial(pool.allocate_buffers, model.list_update_specs(shards), model.parts)
+        return self._worker.run_locally("the allocation of an update", allocate)
 
     def __exit__(self, exception_class: object, *_exception: object) -> None:
         cleanup, self._cleanup, self._iteration = self._cleanup, None, None
@@ -318,10 +377,11 @@ class SiteLoop:
             raise build_argument_error(message)
         values = self._worker.run_on_all_ranks("the metrics", lambda: convert_metrics(metrics))[0]
         base, (kind, parents) = self._base, self._iteration
-        model = self._worker.run_locally("the check of the training", lambda: self._check_training(base))
+        list_deltas = partial(self._list_deltas, parents)
+        check_training = partial(self._check_training, base, list_deltas)
+        model = self._worker.run_locally("the check of the training", check_training)
         check_tied_copies(self._worker, model)
         checkpoint_number = checkpoints.write_next(save_checkpoint) if checkpoints and save_checkpoint else 0
-        list_deltas = partial(self._list_deltas, parents)
         tensors = self._worker.run_locally(
             "the copy of the update",
             lambda: self._builder.build_update(model, base.tensors, list_deltas, kind == "deltas"),
@@ -338,19 +398,26 @@ class SiteLoop:
             for update in self._committed_updates
             if update.header.serial in header.parent_serials
         ]
-        update = PendingUpdate(header, tensors)
+        update = PendingUpdate(header, tensors, model.find_shared_ranges() if kind == "deltas" else ())
         reference = base.tensors if kind == "weights" and self._group is None else None
         before_offer = checkpoints.complete_next if checkpoints else None
         self._uploads.append(
             (update, self._uploader.start_upload(update, reference, before_offer=before_offer))
         )
 
-    def _check_training(self, base: Base) -> LocalModel:
+    def _check_training(self, base: Base, list_deltas: Callable[[], list[Shards]]) -> LocalModel:
         """Returns the model's tensors, unless the iteration has evidently not trained them from `base`."""
         model = self._match_model(base)
         tensors = model.select_tensors(base.tensors)
         self._training_check.check_master_weights(tensors)
         self._training_check.check_captured_tensors(tensors)
+        if self._group is not None and "deepspeed" in sys.modules:
+            parameters = list_source_tensors(self._get_source())
+            self._masters.check_selection(select_master_names(parameters, base.description, self._tied))
+            self._masters.check_module(parameters)
+            self._masters.restore_precision(
+                parameters, lambda name: model.compute_start(name, base.tensors, list_deltas())
+            )
         return model
 
     def _agree_on_loop_id(self) -> str:
@@ -392,10 +459,7 @@ class SiteLoop:
         return sources[min(self._source_index, len(sources) - 1)]
 
     def _switch_source(self, description: ModelDescription) -> bool:
-        """Selects the source whose names differ least from `description`. Returns whether that is another.
-
-        It selects DeepSpeed's master weights if the module is narrower than `description`.
-        """
+        """Selects the source whose names differ least from `description`. Returns whether that is another."""
 
         def list_names() -> list[list[str]]:
             sources = list_sources(self.model)
@@ -411,16 +475,25 @@ class SiteLoop:
             self._source_index,
             difference_counts.index(min(difference_counts)),
         )
-        if self._source_index != previous_index:
-            return True
-        if self._uses_masters or self._group is None:
+        return self._switch_masters(description) or self._source_index != previous_index
+
+    def _switch_masters(self, description: ModelDescription) -> bool:
+        """Selects DeepSpeed's master weights by the dtypes of `description`. Returns whether they changed."""
+        if self._group is None:
             return False
-        check_dtypes = partial(needs_masters, self._get_source(), description)
-        self._uses_masters = any(self._worker.run_on_all_ranks("the selection of dtypes", check_dtypes))
-        return self._uses_masters
+
+        def select_names() -> tuple[bool, bool]:
+            names = select_master_names(list_source_tensors(self._get_source()), description, self._tied)
+            previous_names, self._masters.names = self._masters.names, names
+            return names != previous_names, bool(names)
+
+        flags_by_rank = self._worker.run_on_all_ranks("the selection of dtypes", select_names)
+        has_changed, has_masters = map(any, zip(*flags_by_rank, strict=True))
+        self._downloader.may_round_frozen = self._skip_frozen or has_masters
+        return has_changed
 
     def _select_shards(self) -> Shards:
-        return select_shards(list_model_tensors(self._get_source(), self._uses_masters))
+        return select_shards(list_model_tensors(self._get_source(), self._masters.names))
 
     def _match_model(self, base: Base) -> LocalModel:
         return LocalModel(self._select_shards(), base.local_description, self._tied)
@@ -439,15 +512,19 @@ class SiteLoop:
         return stores[0] if stores else None
 
     def _read_frozen_digest(self) -> str | None:
-        """A restarted program loads the frozen tensors of its first start. Differing digests match none."""
+        """A restarted program has the frozen tensors of its first start, unless they were replaced."""
         if not self._skip_frozen:
             return None
         read_digests = self._store.read_frozen_digests if self._store else list
         digests = set(chain(*self._worker.run_on_all_ranks("the read of the frozen digest", read_digests)))
-        return "".join(sorted(digests)) or None
+        return REPLACED_DIGEST if len(digests) > 1 else next(iter(digests), None)
 
-    def _save_frozen_digest(self) -> None:
-        if self._store and (digest := self._downloader.first_digest):
+    def _save_frozen_digest(self, base: Base) -> None:
+        """Runs before the load of the frozen tensors of `base`."""
+        frozen_names = {spec["name"] for spec in base.description["frozen"]}
+        is_replaced = self._downloader.has_model_changed and not frozen_names.isdisjoint(base.tensors)
+        if self._store and (digest := REPLACED_DIGEST if is_replaced else self._downloader.first_digest):
+            self._downloader.first_digest = digest
             self._store.save_frozen_digest(digest)
 
     def _wait_for_action(self) -> Action:
@@ -608,11 +685,15 @@ class SiteLoop:
             if error.code not in ("expired", "not_invited"):
                 raise
             return self._start_download() if self._base else self._reload_model()
+        is_new_model = self._base is None or self._base.description["origin"] != base.description["origin"]
+        if is_new_model and self._switch_masters(base.description):
+            return self._reload_model(self._requested_round)
         if self._base is None:
             self._check_ties(base.description)
+        if is_new_model:
             if self._skip_frozen:
-                self._worker.run_on_all_ranks("the save of the frozen digest", self._save_frozen_digest)
-        if self._base is None or self._base.description["origin"] != base.description["origin"]:
+                save_digest = partial(self._save_frozen_digest, base)
+                self._worker.run_on_all_ranks("the save of the frozen digest", save_digest)
             self._has_temporary_tensors = self._detect_temporary_tensors(base, base.tensors)
             names = base.tensors.keys() & {spec["name"] for spec in base.local_description["frozen"]}
             frozen = {name: base.tensors.pop(name) for name in names}
@@ -638,7 +719,7 @@ class SiteLoop:
         self, base: Base, values: Mapping[str, Any], deltas: list[Shards], kind: UpdateKind | None = None
     ) -> LocalModel:
         """Returns the model's tensors after the load. An iteration passes the `kind` of its update."""
-        tensors = list_model_tensors(self._get_source(), self._uses_masters)
+        tensors = list_model_tensors(self._get_source(), self._masters.names)
         reshard_fsdp2_modules(tensors)
         model = LocalModel(select_shards(tensors), base.local_description, self._tied)
         self._training_check.record_previous_values(model.select_tensors(base.tensors))
@@ -653,10 +734,22 @@ class SiteLoop:
         del tensors, model
         return self._match_model(base)
 
+    def _synchronize_masters(self) -> None:
+        if "deepspeed" not in sys.modules:
+            return
+        source = self._get_source()
+        # `load_state_dict` has written parameters of which the state dict has only copies.
+        is_indirect = self._has_temporary_tensors and is_instance(source, "torch.nn", "Module")
+        tensors = dict(source.named_parameters()) if is_indirect else list_source_tensors(source)
+        self._masters.synchronize_forms(self.model, tensors)
+
     def _load_base(self, kind: UpdateKind, serials: list[int]) -> Base | None:
         """Adds the deltas of the updates `serials`. Returns None if the model must be downloaded again."""
         base = self._base
         assert base is not None
+        if self._switch_masters(base.description):
+            self._reload_model(base.round)
+            return None
         updates = [*self._committed_updates, *(update for update, _ in self._uploads)]
         # A restored update can have another sharding. Replicas stay equal only if all ranks leave it out.
         flags_by_rank = self._worker.run_on_all_ranks(
@@ -693,6 +786,7 @@ class SiteLoop:
             if not self._has_temporary_tensors:
                 self._has_temporary_tensors = self._detect_temporary_tensors(base, values)
             if not any(self._worker.run_on_all_ranks("the load of the model", load_and_detect_changes)):
+                self._worker.run_on_all_ranks("the load of master weights", self._synchronize_masters)
                 self._iteration = kind, parents
                 self._builder.start_iteration(base.tensors, partial(self._list_deltas, parents))
                 return base

@@ -8,6 +8,7 @@ from shardfold._devices import wait_for_kernels
 from shardfold._sharding import Shards
 from shardfold._site_loop.buffers import BufferPool, Buffers
 from shardfold._site_loop.passes import Job, Pass
+from shardfold._site_loop.shared_memory import SharedRange, find_shared_ranges
 from shardfold._tensors import (
     TensorView,
     build_sharing_error,
@@ -136,11 +137,31 @@ class LocalModel:
         """A download does not check the tensors that it skips."""
         for stored_name in self.frozen_names & self._local_names.keys():
             name, expected = self._local_names[stored_name][0], self._specs[stored_name]["shape"]
-            parts = self.parts.get(stored_name)
-            shape = parts[0].tensor_shape if parts else self._local_specs[name]["shape"]
-            if shape != expected:
+            if (shape := self._get_whole_shape(stored_name)) != expected:
                 message = f"the frozen tensor {name!r} has the shape {shape} instead of {expected}"
                 raise LayoutMismatchError(message, "layout_mismatch")
+
+    def check_precision(self) -> None:
+        """A download would accept a narrow result for a tensor that cannot hold the model's changes."""
+        for stored_name in sorted(self._local_names.keys() & self._specs.keys() - self.frozen_names):
+            dtype = self._get_dtype(stored_name)
+            if dtype in ("F16", "BF16") and self._specs[stored_name]["dtype"] == "F32":
+                message = (
+                    f"tensor {stored_name!r} has {dtype} {self._specs[stored_name]['shape']} instead of F32; "
+                    "convert it to float32, or freeze it on the cluster; DeepSpeed's master weights need "
+                    "ZeRO stage 1 to 3, the module as the model, and group="
+                )
+                raise LayoutMismatchError(message, "layout_mismatch")
+
+    def compute_start(self, name: str, base: Mapping[str, Any], deltas: Sequence[Shards]) -> Any:
+        """Returns what `load_values` writes to the PyTorch tensor `name`, in host memory, or else None."""
+        for stored_name in (stored_name for stored_name in base if name in self._local_names[stored_name]):
+            start, work = self._shards[name].new_empty(self._shards[name].shape, device="cpu"), Pass()
+            target = work.view_target(name, start)
+            work.jobs.append(build_sum_job(stored_name, base, deltas, [target], target.dtype))
+            work.run_jobs()
+            return start
+        return None
 
     def find_temporary_name(self, other: Shards, stored_names: Iterable[str]) -> str | None:
         """Returns a name that has different memory in `other`, a second listing of the same model."""
@@ -232,6 +253,20 @@ class LocalModel:
             for (stored_name, name), checksum in zip(pairs, self._compute_checksums(pairs), strict=True)
         ]
 
+    def select_updated_shards(self) -> Shards | None:
+        """Returns a local tensor for each name of an update, or None if one has not the cluster's shape."""
+        names = [name for name in self._local_names if name in self._specs and name not in self.frozen_names]
+        if any(self._get_whole_shape(name) != self._specs[name]["shape"] for name in names):
+            return None
+        return Shards({name: self._shards[self._local_names[name][0]] for name in names}, self.parts)
+
+    def find_shared_ranges(self) -> list[SharedRange]:
+        """Returns the updated float32 tensors that overlap."""
+        shards = self.select_updated_shards() or Shards({}, {})
+        specs = [self._specs[name] for name in shards]
+        names = [spec["name"] for spec in specs if spec["is_averaged"] and spec["dtype"] == "F32"]
+        return find_shared_ranges({name: shards[name] for name in names})
+
     def list_update_specs(self, base: Shards) -> list[TensorSpec]:
         return [
             {**self._get_spec(name), "name": name, "shape": list(view.shape)} for name, view in base.items()
@@ -282,6 +317,12 @@ class LocalModel:
                 check_torch_tensor(name, tensor.detach())
             work.jobs.append(Job([], [work.view_source(name, tensor)], self._get_dtype(stored_name)))
         return work.run_jobs(has_checksums=True).by_job
+
+    def _get_whole_shape(self, stored_name: str) -> list[int]:
+        parts = self.parts.get(stored_name)
+        return (
+            parts[0].tensor_shape if parts else self._local_specs[self._local_names[stored_name][0]]["shape"]
+        )
 
     def _get_dtype(self, stored_name: str) -> str:
         return self._local_specs[self._local_names[stored_name][0]]["dtype"]

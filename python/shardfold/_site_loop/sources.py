@@ -1,14 +1,13 @@
 """Lists the tensors of `model`, which can wrap the module or the adapter that the cluster stores."""
 
-import sys
-from collections.abc import Mapping
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import AbstractContextManager, contextmanager
 from typing import TYPE_CHECKING, Any
 
 from shardfold._sharding import Shards, find_group, is_distributed
 from shardfold._site_loop.zero import list_module_tensors, select_partitions
 from shardfold._tensors import convert_model_errors, is_instance, name_tensors
 from shardfold.errors import build_argument_error
-from shardfold.views import ModelDescription
 
 if TYPE_CHECKING:
     from torch.distributed import ProcessGroup
@@ -20,6 +19,18 @@ WRAPPERS = (
     ("torch._dynamo", "OptimizedModule", "_orig_mod"),
     ("deepspeed", "DeepSpeedEngine", "module"),
 )
+
+
+@contextmanager
+def override_attributes(target: object, **values: Any) -> Iterator[None]:
+    previous = {name: vars(target)[name] for name in values if name in vars(target)}
+    vars(target).update(values)
+    try:
+        yield
+    finally:
+        for name in values:
+            del vars(target)[name]
+        vars(target).update(previous)
 
 
 class PeftAdapter:
@@ -37,16 +48,25 @@ class PeftAdapter:
         state = list_module_tensors(self._model)
         shards = {name: item.to_local() if is_distributed(item) else item for name, item in state.items()}
         tensor_by_id = {id(shards[name]): state[name] for name in state}
-        adapter = peft.get_peft_model_state_dict(
-            self._model, shards, self._adapter_name, save_embedding_layers=self._has_embeddings
-        )
+        config = self._model.peft_config[self._adapter_name]
+        is_table = config.peft_type in ("PROMPT_TUNING", "PREFIX_TUNING") and not self._has_encoder_layers()
+        # PEFT would look up all rows of the prompt's parameter, which copies it and fails on a shard.
+        prompt = shards.get(f"prompt_encoder.{self._adapter_name}.embedding.weight") if is_table else None
+        methods = {} if prompt is None else {"get_prompt_embedding_to_save": lambda _: prompt}
+        with override_attributes(self._model, **methods):
+            adapter = peft.get_peft_model_state_dict(
+                self._model, shards, self._adapter_name, save_embedding_layers=self._has_embeddings
+            )
         return {name: tensor_by_id.get(id(shard), shard) for name, shard in adapter.items()}
+
+    def _has_encoder_layers(self) -> bool:
+        encoders = getattr(self._model, "prompt_encoder", None)
+        return bool(encoders and any(is_instance(item, "torch.nn", "Linear") for item in encoders.modules()))
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         import peft
 
-        encoders = getattr(self._model, "prompt_encoder", None)
-        if encoders and any(is_instance(module, "torch.nn", "Linear") for module in encoders.modules()):
+        if self._has_encoder_layers():
             raise build_argument_error(
                 "the adapter's tensor 'prompt_embeddings' is the output of its prompt encoder, so it cannot "
                 "be loaded; publish model.prompt_encoder.state_dict(), and pass model.prompt_encoder"
@@ -75,29 +95,25 @@ def describe_adapter_remedy(model: Any) -> str | None:
     )
 
 
-def list_model_tensors(source: Any, uses_masters: bool = False) -> Mapping[str, Any]:
-    """`source` is a module, a function that returns tensors, or the tensors.
-
-    `uses_masters` replaces the 16-bit parameters of a DeepSpeed engine with their master weights.
-    """
-    with convert_model_errors(
+def convert_listing_errors() -> AbstractContextManager[None]:
+    return convert_model_errors(
         "list the model's tensors",
         "pass a module, its tensors, or a function without arguments that returns them",
-    ):
+    )
+
+
+def list_source_tensors(source: Any) -> Mapping[str, Any]:
+    """`source` is a module, a function that returns tensors, or the tensors."""
+    with convert_listing_errors():
         if hasattr(source, "state_dict"):
-            return select_partitions(name_tensors(list_module_tensors(source)), uses_masters)
-        return select_partitions(name_tensors(source() if callable(source) else source), uses_masters)
+            return name_tensors(list_module_tensors(source))
+        return name_tensors(source() if callable(source) else source)
 
 
-def needs_masters(source: Any, description: ModelDescription) -> bool:
-    """Returns whether only the master weights are as wide as a float32 tensor of `description`."""
-    if "deepspeed" not in sys.modules:
-        return False
-    tensors = list_model_tensors(source)
-    names = [spec["name"] for spec in description["tensors"] if spec["dtype"] == "F32"]
-    names = [name for name in names if getattr(tensors.get(name), "itemsize", None) == 2]
-    masters = list_model_tensors(source, uses_masters=True) if names else {}
-    return any(name in masters and masters[name].itemsize == 4 for name in names)
+def list_model_tensors(source: Any, master_names: Collection[str] = ()) -> Mapping[str, Any]:
+    """Has this rank's part of DeepSpeed's parameters, and for `master_names` of their master weights."""
+    with convert_listing_errors():
+        return select_partitions(list_source_tensors(source), master_names)
 
 
 def find_site_group(model: Any) -> "ProcessGroup | None":

@@ -23,8 +23,6 @@ from shardfold._site_loop.samples import (
     select_dense_tensor,
     unwrap_array,
 )
-from shardfold._site_loop.zero import synchronize_engine
-from shardfold._tensors import convert_model_errors
 from shardfold.errors import InvalidInputError, build_argument_error
 
 # For each optimizer, this many parameters outside the model are sampled, and the state of as many.
@@ -71,18 +69,6 @@ def find_owners(modules: list[Any], tensors: Mapping[str, Any]) -> Iterator[tupl
         for module in modules_by_member[name.partition(".")[0]]:
             if storage in map(identify_storage, resolve_parameter([module], name)):
                 yield name, module
-
-
-def refresh_deepspeed_masters(tensors: Mapping[str, Any]) -> None:
-    """Copies `tensors` into the other form of the weights in each DeepSpeed engine that trains them."""
-    if (engine_class := getattr(sys.modules.get("deepspeed"), "DeepSpeedEngine", None)) is None:
-        return
-    storages = set(map(identify_storage, tensors.values())) - {None}
-    for engine in (module for module in find_modules() if isinstance(module, engine_class)):
-        with convert_model_errors(
-            "refresh DeepSpeed's master weights", "create the engine in each iteration"
-        ):
-            synchronize_engine(engine, lambda tensor: identify_storage(tensor) in storages)
 
 
 def list_own_tensors(module: Any, kind: str) -> list[tuple[str, Any]]:
@@ -196,7 +182,6 @@ class TrainingCheck:
         self._loaded = sample_tensors(tensors)
         if not self._loaded:
             return
-        refresh_deepspeed_masters(tensors)
         dense = {name: select_dense_tensor(tensors[name]) for name in self._loaded}
         self._storages = {tensor.untyped_storage().data_ptr() for tensor in dense.values()}
         self._name_by_address = {tensor.data_ptr(): name for name, tensor in dense.items()}

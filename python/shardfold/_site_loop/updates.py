@@ -5,7 +5,7 @@ import json
 import os
 import re
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, suppress
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -20,11 +20,14 @@ from shardfold._site_loop.buffers import (
     count_bytes,
     decode_line,
 )
+from shardfold._site_loop.shared_memory import SharedRange
 from shardfold.errors import InvalidInputError
 from shardfold.views import UpdateKind
 
 # Under `skip_frozen`, this file identifies the frozen tensors with which the site's first loop started.
 FROZEN_DIGEST_NAME = "frozen-digest"
+# It has this text once the loop has loaded others, which the program's checkpoints can have kept.
+REPLACED_DIGEST = "replaced"
 
 
 @dataclass
@@ -60,6 +63,8 @@ class PendingUpdate:
     header: UpdateHeader
     tensors: Buffers
     """The save replaces buffers in memory with those of its file."""
+    shared_ranges: Sequence[SharedRange] = ()
+    """The tensors that overlap in this rank's model. They are not saved."""
 
 
 class DamagedUpdateError(Exception):

@@ -1,5 +1,6 @@
 """Submits a site's updates in order on a background thread, each to at most one committed round."""
 
+import re
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
@@ -30,6 +31,12 @@ def decline_round(worker: Worker, round: int) -> None:
     """Does nothing if `round` has already decided the site."""
     with suppress(RefusedError, AbortedError):
         worker.run_on_first_rank("the decline", lambda: worker.client.decline_round(round))
+
+
+def parse_max_weight(error: ShardfoldError) -> int | None:
+    """Only its refusal tells a site its limit."""
+    match = re.search(r"max_weight (\d+)", error.message) if error.code == "weight_limit" else None
+    return int(match[1]) if match else None
 
 
 class Uploader:
@@ -87,11 +94,12 @@ class Uploader:
         for update, *headers in zip(loaded, *headers_by_rank, strict=True):
             # A kill can leave an earlier round, which has left the update out, in the files of some ranks.
             round = max(header.pop("round", None) or 0 for header in headers)
+            weight = min(header.pop("weight", 0) for header in headers)
             is_whole = all(header == headers[0] for header in headers)
             if update and is_whole and not round and update.header.checkpoint_number > checkpoint_number:
                 logger.info("Discarding saved update %d: its checkpoint is incomplete", update.header.serial)
             elif update and is_whole:
-                update.header.round = round or None
+                update.header.round, update.header.weight = round or None, weight
                 updates.append(update)
             elif update:
                 logger.warning(
@@ -150,7 +158,7 @@ class Uploader:
         def run_upload() -> Receipt | None:
             self._worker.run_on_all_ranks("the save of an update", saving.result)
             try:
-                receipt = self._submit_until_decided(update, reference)
+                receipt = self._submit_until_decided(update, reference, is_saved)
             except UnchangedUpdateError as error:
                 self._delete_update(update.header)
                 if not is_saved:
@@ -160,8 +168,15 @@ class Uploader:
                 logger.warning("Discarding saved update %d: %s", update.header.serial, error)
                 return None
             except ShardfoldError as error:
+                if error.code == "weight_limit" and update.header.checkpoint_number:
+                    error.add_note(
+                        "After this weight_limit, restart with a lower weight=. The update stays with its "
+                        "checkpoint, and is then offered with the highest weight that the site may have."
+                    )
                 # A restart would otherwise fail on the same update.
-                if isinstance(error, InvalidValueError | LayoutMismatchError) or error.code == "weight_limit":
+                elif (
+                    isinstance(error, InvalidValueError | LayoutMismatchError) or error.code == "weight_limit"
+                ):
                     self._delete_update(update.header)
                 raise
             self._delete_update(update.header)
@@ -228,7 +243,9 @@ class Uploader:
             return "they continue a delta that a rollback has discarded"
         return view["round"]
 
-    def _submit_until_decided(self, update: PendingUpdate, reference: Shards | None) -> Receipt | None:
+    def _submit_until_decided(
+        self, update: PendingUpdate, reference: Shards | None, is_saved: bool
+    ) -> Receipt | None:
         worker, store, header = self._worker, self._store, update.header
         while True:
             if header.round is None and self.has_diverged(header):
@@ -252,6 +269,13 @@ class Uploader:
                 return self._submit_update(update, selection, reference)
             except (RefusedError, AbortedError) as error:
                 cause = str(error)
+                # The program cannot pass a lower weight for the update of an earlier run.
+                if is_saved and (max_weight := parse_max_weight(error) or header.weight) < header.weight:
+                    logger.warning(
+                        "Offering saved update %d with weight %d: %s", header.serial, max_weight, cause
+                    )
+                    header.weight = max_weight
+                    continue
                 if error.code == "value_limit":
                     self._record_divergence(header.serial)
                 if error.code in ("value_limit", "conflict", "expired", "not_found"):

@@ -5,7 +5,7 @@ Each is a range of the flattened tensor.
 
 import math
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
 from shardfold._sharding import Part, Shards
@@ -57,23 +57,31 @@ def check_partition(name: str, parameter: Any) -> None:
         )
 
 
+def is_swapped(parameter: Any) -> bool:
+    """Returns whether stage 3 keeps the master weights on NVMe."""
+    return bool(getattr(getattr(parameter, "_z3_optimizer", None), "swap_optimizer", False))
+
+
 def find_master(parameter: Any) -> tuple[Any, int] | None:
     """Returns this rank's flat range of a parameter's master weights and its start, if it has any."""
-    if optimizer := getattr(parameter, "_z3_optimizer", None):
-        if optimizer.swap_optimizer:
-            raise build_argument_error(
-                "the cluster's float32 model needs DeepSpeed's master weights in memory; remove "
-                "offload_optimizer with device=nvme from zero_optimization"
-            )
+    if is_swapped(parameter):
+        raise build_argument_error(
+            "the cluster's float32 model needs DeepSpeed's master weights in memory; remove "
+            "offload_optimizer with device=nvme from zero_optimization"
+        )
+    if (optimizer := getattr(parameter, "_z3_optimizer", None)) and has_master(parameter):
         return optimizer._get_fp32_opt_state_partition(parameter, True)[0], locate_partition(parameter)
     fragment = getattr(parameter, "_hp_mapping", None)
-    return (fragment.hp_fragment, fragment.lp_fragment_address.start) if fragment else None
+    if fragment is None or fragment.hp_fragment is None:
+        return None
+    return fragment.hp_fragment, fragment.lp_fragment_address.start
 
 
 def has_master(parameter: Any) -> bool:
-    """Returns whether some rank has master weights for the 16-bit `parameter`."""
-    is_optimized = hasattr(parameter, "_hp_mapping") or getattr(parameter, "_z3_optimizer", None)
-    return bool(is_optimized) and parameter.itemsize == 2
+    """Returns whether some rank has master weights for `parameter`. Stage 3 also links frozen parameters."""
+    if optimizer := getattr(parameter, "_z3_optimizer", None):
+        return optimizer.get_param_id(parameter) in optimizer.grad_position
+    return hasattr(parameter, "_hp_mapping")
 
 
 def locate_partition(parameter: Any) -> int:
@@ -81,7 +89,7 @@ def locate_partition(parameter: Any) -> int:
     return int(rank * parameter.ds_tensor.ds_numel)
 
 
-def select_partitions(tensors: Mapping[str, Any], uses_masters: bool) -> Mapping[str, Any]:
+def select_partitions(tensors: Mapping[str, Any], master_names: Collection[str]) -> Mapping[str, Any]:
     """Returns this rank's part of each partitioned parameter in `tensors`, and the other tensors."""
     if "deepspeed" not in sys.modules or not any(map(is_managed, tensors.values())):
         return tensors
@@ -89,7 +97,7 @@ def select_partitions(tensors: Mapping[str, Any], uses_masters: bool) -> Mapping
     for name, tensor in tensors.items():
         if is_partitioned(tensor):
             check_partition(name, tensor)
-        if uses_masters and has_master(tensor):
+        if name in master_names and has_master(tensor):
             partition = find_master(tensor)
         elif is_partitioned(tensor):
             partition = tensor.ds_tensor, locate_partition(tensor)
@@ -104,24 +112,3 @@ def select_partitions(tensors: Mapping[str, Any], uses_masters: bool) -> Mapping
             shards[name] = values.detach()[: end - start]
             shards.parts[name] = list(split_range(shape, start, end))
     return shards
-
-
-def synchronize_engine(engine: Any, is_loaded: Callable[[Any], bool]) -> None:
-    """Copies the loaded one of the module and its master weights into the other. All ranks call it."""
-    optimizer, parameters = vars(engine).get("optimizer"), list(engine.parameters())
-    # Master weights on NVMe are never loaded.
-    with_masters = [] if getattr(optimizer, "swap_optimizer", False) else filter(has_master, parameters)
-    masters = [(parameter, master[0]) for parameter in with_masters if (master := find_master(parameter))]
-    if any(is_loaded(master) for _, master in masters):
-        for parameter, master in masters:
-            if is_partitioned(parameter):
-                parameter.ds_tensor.copy_(master.detach())
-        method_name = "update_lp_params"
-    elif any(is_loaded(getattr(parameter, "ds_tensor", parameter)) for parameter in parameters):
-        method_name = "refresh_fp32_params"
-    else:
-        return
-    # Stage 3 also keeps small parameters all-gathered, and has no `update_lp_params`.
-    for name in ("empty_partition_cache", method_name):
-        if method := getattr(optimizer, name, None):
-            method()
