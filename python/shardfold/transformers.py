@@ -3,8 +3,8 @@
 import inspect
 import math
 import sys
-from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from collections.abc import Callable
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from functools import partial
 from pathlib import Path
 from typing import Any, cast
@@ -19,6 +19,8 @@ from transformers.trainer_utils import TrainOutput, get_last_checkpoint
 from shardfold._arguments import convert_weight
 from shardfold._site_loop.checkpoints import find_checkpoint
 from shardfold._site_loop.loop import SiteLoop, SiteModel
+from shardfold._site_loop.sources import override_attributes
+from shardfold._site_loop.updates import replace_file
 from shardfold._tensors import FilePath
 from shardfold.client import Client
 from shardfold.errors import build_argument_error
@@ -28,18 +30,8 @@ __all__ = ["ShardfoldCallback"]
 
 # `Trainer.push_to_hub` uploads all of `output_dir`, except names that start with an underscore.
 STATE_DIRECTORY_NAME = "_shardfold"
-
-
-@contextmanager
-def override_attributes(target: object, **values: Any) -> Iterator[None]:
-    previous = {name: vars(target)[name] for name in values if name in vars(target)}
-    vars(target).update(values)
-    try:
-        yield
-    finally:
-        for name in values:
-            del vars(target)[name]
-        vars(target).update(previous)
+# A checkpoint has this empty file if another callback has stopped the training at its step.
+STOP_FILE_NAME = "stopped"
 
 
 def check_trainer_options(trainer: Trainer) -> None:
@@ -142,6 +134,7 @@ class ShardfoldCallback(TrainerCallback):
         self._save_checkpoints = save_checkpoints
         self._model = model
         self._loop_options = loop_options
+        self._has_learning_rate = False
         self._cleanup: ExitStack | None = None
 
     def train(self, trainer: Trainer, **arguments: Any) -> TrainOutput:
@@ -159,7 +152,7 @@ class ShardfoldCallback(TrainerCallback):
         self._options = {"group": group, "state_directory": directory, **self._loop_options}
         checkpoint = find_checkpoint(directory, group=self._options["group"])
         self._checkpoint = find_trainer_checkpoint(checkpoint) if self._save_checkpoints else None
-        self._trainer, self._is_finished = trainer, False
+        self._trainer, self._is_finished, self._is_interrupted = trainer, False, False
         # The other callbacks decide first whether a step is the last one.
         if self in trainer.callback_handler.callbacks:
             trainer.remove_callback(self)
@@ -173,6 +166,10 @@ class ShardfoldCallback(TrainerCallback):
             self._cleanup.callback(trainer.remove_callback, self)
             run_step = partial(self._run_training_step, trainer.training_step)
             self._cleanup.enter_context(override_attributes(trainer, training_step=run_step))
+            for callback in trainer.callback_handler.callbacks:
+                if manager := getattr(callback, "jit_manager", None):
+                    save = partial(self._record_interruption, manager.execute_jit_checkpoint)
+                    self._cleanup.enter_context(override_attributes(manager, execute_jit_checkpoint=save))
             return trainer.train(**arguments)
 
     def on_train_begin(
@@ -191,19 +188,26 @@ class ShardfoldCallback(TrainerCallback):
         if self._checkpoint:
             self._report(f"resuming from {self._checkpoint}")
         self._report("waiting for a round")
-        self._load_next_round(control, is_last=state.global_step >= state.max_steps)
+        self._load_next_round(control, is_last=self._was_stopped() or state.global_step >= state.max_steps)
         if self._is_finished:
             # A Trainer looks at `should_training_stop` only after it has taken a step's batches.
             self._cleanup.enter_context(
                 override_attributes(self._trainer, get_batch_samples=lambda *_, **__: ([], None))
             )
 
+    def on_step_begin(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **objects: Any
+    ) -> None:
+        self._has_learning_rate |= any(group.get("lr") != 0 for group in objects["optimizer"].param_groups)
+
     def on_step_end(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **_objects: Any
     ) -> None:
         self._step_count += 1
-        if self._step_count == self._local_steps or control.should_training_stop:
-            self._submit_update()
+        # A run that continues a finished schedule begins with a step that changes no weight.
+        has_update = self._has_learning_rate or self._step_count >= self._local_steps
+        if (state.global_step % self._local_steps == 0 and has_update) or control.should_training_stop:
+            self._submit_update(control)
             self._load_next_round(control, is_last=control.should_training_stop)
 
     def on_evaluate(
@@ -219,8 +223,32 @@ class ShardfoldCallback(TrainerCallback):
         # An evaluation has stopped the training, or the data has ended.
         if not self._is_finished:
             if self._step_count:
-                self._submit_update()
+                self._submit_update(control)
+            else:
+                self._record_stop(control)
             self._load_next_round(control, is_last=True)
+
+    def _record_interruption(self, save_checkpoint: Callable[[], None]) -> None:
+        """`enable_jit_checkpoint` stops the training after SIGTERM, so that a restart continues it."""
+        self._is_interrupted = True
+        save_checkpoint()
+
+    def _record_stop(self, control: TrainerControl) -> None:
+        """An end at `max_steps` is not recorded, because a restart with a higher one continues."""
+        state = self._trainer.state
+        is_stopped = control.should_training_stop and state.global_step < state.max_steps
+        if is_stopped and not self._is_interrupted and self._checkpoint and self._trainer.args.should_save:
+            replace_file(Path(self._checkpoint).with_name(STOP_FILE_NAME), b"")
+
+    def _was_stopped(self) -> bool:
+        if self._checkpoint is None:
+            return False
+        path = Path(self._checkpoint).with_name(STOP_FILE_NAME)
+        # Only some ranks can have the file.
+        count = torch.tensor(float(path.exists()), device=self._trainer.args.device)
+        if is_stopped := bool(self._trainer.accelerator.reduce(count, "sum")):
+            self._report(f"a callback has stopped the training; to continue it, delete {path}")
+        return is_stopped
 
     def _run_training_step(self, run_step: Any, *arguments: Any, **options: Any) -> Any:
         """The losses of an optimizer step's batches add up to its mean loss. No event has them."""
@@ -230,7 +258,7 @@ class ShardfoldCallback(TrainerCallback):
 
     def _load_next_round(self, control: TrainerControl, *, is_last: bool) -> None:
         self._step_count, self._loss_sum = 0, torch.zeros((), device=self._trainer.args.device)
-        receipt_count = len(self.receipts)
+        self._has_learning_rate, receipt_count = False, len(self.receipts)
         base = None if is_last else next(self._bases, None)
         self.round = self._loop.load_result() if base is None else base
         for receipt in self.receipts[receipt_count:]:
@@ -241,18 +269,18 @@ class ShardfoldCallback(TrainerCallback):
             f"{'finished with the model of' if base is None else 'training from'} round {self.round}"
         )
 
-    def _submit_update(self) -> None:
+    def _submit_update(self, control: TrainerControl) -> None:
         trainer = self._trainer
         loss = float(trainer.accelerator.reduce(self._loss_sum, "mean")) / self._step_count
         self._loop.submit(
             self._weight or self._step_count * trainer.get_total_train_batch_size(trainer.args),
             # With FP16, a step can overflow and be skipped.
             metrics={"loss": loss} if math.isfinite(loss) else None,
-            save_checkpoint=self._save_checkpoint if self._save_checkpoints else None,
+            save_checkpoint=partial(self._save_checkpoint, control) if self._save_checkpoints else None,
         )
         self._report(f"submitting {self._step_count} steps with the loss {loss:.4f}, and waiting for a round")
 
-    def _save_checkpoint(self, directory: Path) -> None:
+    def _save_checkpoint(self, control: TrainerControl, directory: Path) -> None:
         """Only the Trainer knows how to save each kind of optimizer, and it has no public method for that."""
         trainer = self._trainer
         options = {"output_dir": str(directory), "save_only_model": False, "push_to_hub": False}
@@ -263,6 +291,7 @@ class ShardfoldCallback(TrainerCallback):
         ):
             trainer._save_checkpoint(cast(Any, trainer.model_wrapped), None)
         self._checkpoint = str(directory / f"checkpoint-{trainer.state.global_step}")
+        self._record_stop(control)
 
     def _report(self, message: str) -> None:
         if self._trainer.is_world_process_zero():

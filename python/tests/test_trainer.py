@@ -19,6 +19,7 @@ import transformers
 from safetensors.torch import load_file
 from support import CONTEXT, SUM_OF_DELTAS, TIMEOUT_SECONDS, assert_same_tensors, wait_until
 from trainer_site import (
+    BATCH_SIZE,
     LOCAL_STEPS,
     MAX_STEPS,
     STOP_FILE_NAME,
@@ -382,6 +383,85 @@ def test_stop_by_an_evaluation_submits_the_steps_so_far(create_federation, clust
     assert_same_tensors(select_shared_tensors(trainer.model), federation.fetch_result(round))
     assert list(federation.directory.glob("_shardfold/*/checkpoint-1/optimizer.pt"))
     assert (trainer.args.output_dir, trainer.args.save_only_model) == (str(federation.directory), True)
+
+
+class StepCallback(transformers.TrainerCallback):
+    def __init__(self, step, action):
+        self._step, self._action = step, action
+
+    def on_step_end(self, args, state, control, **objects):
+        if state.global_step == self._step:
+            self._action(control)
+
+
+def train_alone(federation, cluster, *callbacks, prepare=lambda trainer: None, **arguments):
+    """Returns the step at the end, and the weight of each update."""
+    trainer = build_trainer(Setup(arguments=arguments), federation.directory)
+    for other in callbacks:
+        trainer.add_callback(other)
+    prepare(trainer)
+    callback = ShardfoldCallback(cluster.connect_site(1), local_steps=LOCAL_STEPS)
+    step = callback.train(trainer).global_step
+    assert_same_tensors(select_shared_tensors(trainer.model), federation.fetch_result(callback.round))
+    views = [federation.operator.get_round(receipt["round"]) for receipt in callback.receipts]
+    return step, [view["offers"][0]["weight"] // BATCH_SIZE for view in views]
+
+
+@pytest.fixture
+def scheduled_federation(create_federation, operator):
+    federation = create_federation(Setup())
+    operator.set_schedule(0.01, [1], base="latest", min_sites=1, optimizer="none", updates="weights")
+    yield federation
+    operator.clear_schedule()
+
+
+@pytest.mark.parametrize(
+    ("stop_callback", "eval_steps", "expected_counts"),
+    [
+        pytest.param(StopCallback(), 2, [2], id="evaluation-after-update"),
+        pytest.param(StopCallback(), 3, [2, 1], id="evaluation"),
+        pytest.param(
+            StepCallback(3, lambda control: setattr(control, "should_training_stop", True)),
+            9,
+            [2, 1],
+            id="step",
+        ),
+    ],
+)
+def test_restart_after_a_stop_takes_no_step(
+    scheduled_federation, cluster, stop_callback, eval_steps, expected_counts
+):
+    federation, step = scheduled_federation, sum(expected_counts)
+    arguments = {"eval_strategy": "steps", "eval_steps": eval_steps}
+    assert train_alone(federation, cluster, stop_callback, **arguments) == (step, expected_counts)
+    assert train_alone(federation, cluster, stop_callback, **arguments) == (step, [])
+    [path] = federation.directory.glob("_shardfold/local-state-*/stopped")
+    path.unlink()
+    assert train_alone(federation, cluster, max_steps=4) == (4, [4 - step])
+
+
+def test_restart_after_sigterm_continues(scheduled_federation, cluster):
+    def request_checkpoint(trainer):
+        [manager] = (
+            item.jit_manager for item in trainer.callback_handler.callbacks if hasattr(item, "jit_manager")
+        )
+        trainer.add_callback(StepCallback(2, lambda _: setattr(manager, "is_checkpoint_requested", True)))
+
+    step, counts = train_alone(
+        scheduled_federation, cluster, prepare=request_checkpoint, enable_jit_checkpoint=True
+    )
+    assert step == sum(counts) < MAX_STEPS
+    assert train_alone(scheduled_federation, cluster)[0] == MAX_STEPS
+
+
+@pytest.mark.parametrize(("schedule", "expected_counts"), [("constant", [1, 2, 1]), ("linear", [3, 1])])
+def test_continued_run_submits_at_the_multiples_of_local_steps(
+    scheduled_federation, cluster, schedule, expected_counts
+):
+    """After the linear schedule, step 4 has the learning rate 0."""
+    federation, arguments = scheduled_federation, {"lr_scheduler_type": schedule}
+    assert train_alone(federation, cluster, max_steps=3, **arguments) == (3, [2, 1])
+    assert train_alone(federation, cluster, **arguments) == (MAX_STEPS, expected_counts)
 
 
 def test_diverged_training_raises_an_error_and_offers_nothing(create_federation, cluster):
