@@ -43,7 +43,7 @@ def test_a_busy_aggregator_takes_28_bits_a_value(start_cluster, workload):
     submits = workload.start_submits(cluster, round_number, [1, 2])
     options = {"site": 3, "round": round_number, "weight": workload.weights[3]}
     submits[3] = cluster.start_command("submit", workload.paths[3], "--no-compression", **options)
-    previous = Cluster(cluster.directory, Path(os.environ.get("SHARDFOLD_PREVIOUS_BINARY", cluster.binary)))
+    previous = Cluster(cluster.directory, Path(os.environ.get("SHARDFOLD_0_7_0_BINARY", cluster.binary)))
     submits[4] = workload.start_submit(previous, 4, round_number)
     workload.check_commit(cluster, round_number, submits)
     assert 0.875 < get_wire_fraction(submits[1]) < 0.89 < get_wire_fraction(submits[3]) == 1

@@ -1,13 +1,11 @@
 """Sites and aggregators of different releases agree on who checks an upload."""
 
-import os
-from pathlib import Path
-
 import numpy as np
 import pytest
 
 from tests.support.cluster import Cluster
 from tests.support.command import BINARY, EXIT_REFUSED
+from tests.support.releases import EARLIER_RELEASES, get_release_binary
 from tests.test_rebasing import (
     LOST_SITE,
     PASS_SIZE,
@@ -18,17 +16,14 @@ from tests.test_rebasing import (
     upload_later_passes,
 )
 
-pytestmark = pytest.mark.skipif(
-    "SHARDFOLD_PREVIOUS_BINARY" not in os.environ, reason="SHARDFOLD_PREVIOUS_BINARY is not set"
-)
-
 
 @pytest.mark.parametrize("is_file_changed", [False, True])
 @pytest.mark.parametrize("previous_role", ["sites", "nodes"])
+@pytest.mark.parametrize("release", EARLIER_RELEASES)
 def test_lanes_are_resent_with_the_previous_release(
-    start_cluster, tmp_path, request, previous_role, is_file_changed
+    start_cluster, tmp_path, request, previous_role, is_file_changed, release
 ):
-    binaries = [BINARY, Path(os.environ["SHARDFOLD_PREVIOUS_BINARY"])]
+    binaries = [BINARY, get_release_binary(release)]
     node_binary, site_binary = binaries if previous_role == "sites" else reversed(binaries)
     workload = build_workload(tmp_path / "updates", heavy_site_count=PASS_SIZE)
     options = {"spool_limit": "0B", "site_timeout": "5m", "binary": node_binary}

@@ -2,9 +2,7 @@
 # ruff: noqa: F811
 
 import contextlib
-import os
 import signal
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -23,6 +21,7 @@ from tests.support.reference import (
     compute_mean,
     compute_model_mean,
 )
+from tests.support.releases import get_release_binary
 from tests.test_archive import create_cluster, load_object, store  # noqa: F401
 from tests.test_narrow_updates import WEIGHTS, generate_delta, save_models, verify_round
 from tests.test_optimizer import ADAM, NESTEROV, SGD
@@ -339,17 +338,14 @@ def test_option_needs_float32_tensors_and_no_widening(start_cluster, tmp_path):
     refused.expect_error(EXIT_USAGE, "--output-dtype f32")
 
 
-@pytest.mark.skipif(
-    "SHARDFOLD_PREVIOUS_BINARY" not in os.environ, reason="SHARDFOLD_PREVIOUS_BINARY is not set"
-)
 def test_previous_release_is_refused_a_rounded_result(start_cluster, tmp_path):
+    binary = get_release_binary("0.6.0")
     federation = Federation(start_cluster, tmp_path)
     cluster, rounded = federation.cluster, federation.run_round(1, NESTEROV)
     unrounded = federation.run_round(rounded, NESTEROV, result_dtype="f32")
 
     def fetch_with_previous_release(round_number, site):
         arguments = [cluster.get_output_path(".safetensors"), "--round", round_number, "--json"]
-        binary = Path(os.environ["SHARDFOLD_PREVIOUS_BINARY"])
         return Process([binary, "fetch", *arguments, "--profile", cluster.get_profile(site)]).wait_for_exit()
 
     for round_number, site in [(rounded, 1), (rounded, None), (unrounded, None)]:

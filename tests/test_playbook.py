@@ -13,6 +13,7 @@ import pytest
 from tests.support.cluster import Cluster
 from tests.support.command import BINARY
 from tests.support.container import Container, can_start_container
+from tests.support.releases import get_release_binary
 
 pytestmark = pytest.mark.skipif(not can_start_container(), reason="needs root and systemd-nspawn")
 
@@ -88,7 +89,7 @@ class Fleet:
 @pytest.fixture
 def fleet(tmp_path):
     tmp_path.chmod(0o755)
-    binaries = [BINARY, Path(os.environ.get("SHARDFOLD_PREVIOUS_BINARY", BINARY))]
+    binaries = [BINARY, Path(os.environ.get("SHARDFOLD_0_7_0_BINARY", BINARY))]
     container = Container(tmp_path, binaries)
     yield Fleet(tmp_path, container)
     container.close()
@@ -205,11 +206,8 @@ def test_playbook_restarts_nothing_in_a_degraded_cluster_or_with_a_script(fleet,
     assert fleet.get_start_times() == earlier_times
 
 
-@pytest.mark.skipif(
-    "SHARDFOLD_PREVIOUS_BINARY" not in os.environ, reason="SHARDFOLD_PREVIOUS_BINARY is not set"
-)
 def test_playbook_upgrades_the_previous_release(fleet, workload):
-    previous_binary = Path(os.environ["SHARDFOLD_PREVIOUS_BINARY"])
+    previous_binary = get_release_binary()
     fleet.create_cluster(workload, previous_binary)
     # These are the manual steps of docs/deployment.md.
     script = f"""

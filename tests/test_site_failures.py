@@ -1,15 +1,14 @@
 """The failure table's rows about sites."""
 
-import os
 import signal
 import time
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY
 from tests.support.disks import flip_bit
+from tests.support.releases import get_release_binary
 from tests.support.workload import Workload
 
 with_and_without_spool = pytest.mark.parametrize("spool_limit", ["0B", "1GB"])
@@ -193,8 +192,7 @@ def test_last_sites_that_reach_no_aggregator_are_dropped_before_the_deadline(
     start_cluster, tmp_path, has_earlier_clients
 ):
     """Only the accepted sites can show that the aggregators are reachable."""
-    if has_earlier_clients and "SHARDFOLD_PREVIOUS_BINARY" not in os.environ:
-        pytest.skip("SHARDFOLD_PREVIOUS_BINARY is not set")
+    earlier_binary = get_release_binary("0.6.0") if has_earlier_clients else None
     workload = Workload(tmp_path / "updates", range(1, 8), element_count=10_000)
     cluster = start_cluster(workload.model_path, workload.sites, isolated=True, site_timeout="10s")
     isolated_sites = [5, 6, 7]
@@ -204,7 +202,7 @@ def test_last_sites_that_reach_no_aggregator_are_dropped_before_the_deadline(
     round_number = cluster.open_round(pass_size=1, deadline="1h")
     binary = cluster.binary
     if has_earlier_clients:
-        cluster.binary = Path(os.environ["SHARDFOLD_PREVIOUS_BINARY"])
+        cluster.binary = earlier_binary
     submits = workload.start_submits(cluster, round_number)
     cluster.binary = binary
     for site in isolated_sites:

@@ -1,16 +1,18 @@
 """A rolling upgrade under load. The failpoint `next-release` makes `site set` a new log entry."""
 
-import os
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from threading import Event
 
 import pytest
 
 from tests.support.cluster import Cluster
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, FAILPOINTS_BINARY, wait_until
+from tests.support.connections import create_tls_context, exchange_messages, get_node_address, open_connection
+from tests.support.releases import EARLIER_RELEASES, get_release_binary
 from tests.test_backup import create_backup, restore_backup
 from tests.test_keys import add_operator
+
+FEATURE_VERSION = 8
 
 
 def test_rolling_upgrade_drops_no_site_and_gates_new_entries(start_cluster, workload):
@@ -81,14 +83,10 @@ def test_backup_of_a_later_release_is_not_restored(start_cluster, workload):
     restore_backup(cluster, backup_path, "coordinator-0", "--replace").expect_error(EXIT_USAGE, "upgrade it")
 
 
-@pytest.mark.skipif(
-    "SHARDFOLD_PREVIOUS_BINARY" not in os.environ, reason="SHARDFOLD_PREVIOUS_BINARY is not set"
-)
 @pytest.mark.parametrize("roles", [("coordinator", "aggregator"), ("aggregator", "coordinator")])
-def test_rolling_upgrade_from_the_previous_release(start_cluster, workload, roles):
-    previous = start_cluster(
-        workload.model_path, workload.sites, binary=Path(os.environ["SHARDFOLD_PREVIOUS_BINARY"])
-    )
+@pytest.mark.parametrize("release", EARLIER_RELEASES)
+def test_rolling_upgrade_from_the_previous_release(start_cluster, workload, roles, release):
+    previous = start_cluster(workload.model_path, workload.sites, binary=get_release_binary(release))
     current, is_upgraded = Cluster(previous.directory), Event()
     previous.run_command("settings", "set", max_magnitude=2**100, keep_rounds=7).expect_success()
 
@@ -107,23 +105,30 @@ def test_rolling_upgrade_from_the_previous_release(start_cluster, workload, role
     def use_new_entry():
         return current.run_command("settings", "set", max_norm_ratio=1000, site_timeout="50s")
 
+    def check_feature_version():
+        address = get_node_address(current, current.get_leader())
+        with open_connection(address, create_tls_context(current.get_profile())) as connection:
+            return exchange_messages(connection, [{"CheckFeatureVersion": FEATURE_VERSION}])[1]
+
     with ThreadPoolExecutor() as executor:
         load = executor.submit(run_rounds)
         try:
             nodes = [node for role in roles for node in previous.list_nodes(role)]
             for index, node in enumerate(nodes):
-                assert use_new_entry().expect_error(EXIT_REFUSED)["error"] == "upgrade_required"
-                assert (
-                    current.run_command("settings", "set", keep_rounds=8 + index).expect_success()[
-                        "site_timeout_ms"
-                    ]
-                    == 30_000
-                )
+                if release == "0.6.0":
+                    assert use_new_entry().expect_error(EXIT_REFUSED)["error"] == "upgrade_required"
+                else:
+                    assert check_feature_version()["Error"]["code"] == "upgrade_required"
+                # `settings set` of this release needs feature version 7.
+                operator = previous if release == "0.6.0" else current
+                settings = operator.run_command("settings", "set", keep_rounds=8 + index).expect_success()
+                assert settings["site_timeout_ms"] == 30_000
                 restart_node(current, node)
                 if node.endswith("-0"):
                     restart_node(previous, node)
                     restart_node(current, node)
-            wait_until(lambda: use_new_entry().exit_code == 0, "raised feature version")
+            wait_until(check_feature_version, "raised feature version", lambda reply: reply == "Done")
+            use_new_entry().expect_success()
         finally:
             is_upgraded.set()
         load.result()
@@ -136,11 +141,8 @@ def test_rolling_upgrade_from_the_previous_release(start_cluster, workload, role
     assert settings["max_norm_ratio"] == 1000
 
 
-@pytest.mark.skipif(
-    "SHARDFOLD_PREVIOUS_BINARY" not in os.environ, reason="SHARDFOLD_PREVIOUS_BINARY is not set"
-)
 def test_access_rules_wait_for_the_upgrade_from_the_previous_release(start_cluster, workload):
-    binary = Path(os.environ["SHARDFOLD_PREVIOUS_BINARY"])
+    binary = get_release_binary("0.6.0")
     previous = start_cluster(
         workload.model_path, workload.sites, binary=binary, coordinators=1, aggregators=2
     )
