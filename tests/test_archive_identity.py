@@ -80,7 +80,6 @@ def test_object_that_appears_during_the_upload_is_not_replaced(
 @pytest.mark.parametrize(
     ("kind", "status", "code"),
     [
-        ("probe", 200, "Ignored"),
         ("probe", 501, "NotImplemented"),
         ("completion", 501, "NotImplemented"),
         ("completion", 400, "InvalidRequest"),
@@ -114,11 +113,12 @@ def test_concurrent_commands_pass_the_check_of_the_store_and_leave_no_probe(publ
     assert store.read_object("probed/.shardfold-probe") is None
 
 
-def test_credentials_for_only_the_archived_key_suffice(publish_model, proxy):
-    cluster = publish_model({"weight": VECTOR})
+def test_credentials_that_cannot_test_the_store_need_overwrite(publish_model, proxy):
+    cluster, url = publish_model({"weight": VECTOR}), f"s3://{BUCKET}/only.safetensors"
     cluster.environment["AWS_ENDPOINT_URL_S3"] = proxy.endpoint
     proxy.faults["probe"] = [lambda request: request.send_failure(403, "AccessDenied")] * 1000
-    assert cluster.run_command("archive", f"s3://{BUCKET}/only.safetensors").expect_success()["written"]
+    cluster.run_command("archive", url).expect_error(EXIT_REFUSED, ".shardfold-probe", "--overwrite")
+    assert cluster.run_command("archive", url, "--overwrite").expect_success()["written"]
 
 
 def test_upload_is_repeated_after_a_conflicting_request(publish_model, store, proxy):

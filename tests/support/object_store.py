@@ -70,12 +70,18 @@ class ObjectStore:
 
     def create_bucket(self) -> None:
         """Also waits until the server can store an object."""
-        url = f"http://127.0.0.1:{self._ports['filer.port']}/buckets/{BUCKET}/notes.txt"
-        request = urllib.request.Request(url, b"This object is not a model.", method="PUT")
-        request.add_header("Content-Type", "text/plain")
-        wait_until(lambda: _send_request(request) or not self.process.is_running(), "object store")
+        content = b"This object is not a model."
+        wait_until(
+            lambda: self.write_object("notes.txt", content) or not self.process.is_running(), "object store"
+        )
         assert self.process.is_running(), self.process.wait_for_exit()
         wait_until(lambda: self.read_object("notes.txt"), "S3 gateway")
+
+    def write_object(self, key: str, content: bytes) -> bytes | None:
+        url = f"http://127.0.0.1:{self._ports['filer.port']}/buckets/{BUCKET}/{key}"
+        request = urllib.request.Request(url, content, method="PUT")
+        request.add_header("Content-Type", "text/plain")
+        return _send_request(request)
 
     def read_object(self, key: str) -> bytes | None:
         return _send_request(f"{self.http_endpoint}/{BUCKET}/{urllib.request.quote(key)}")

@@ -36,7 +36,9 @@ class _Request(BaseHTTPRequestHandler):
     def answer_request(self):
         self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         kind = {"PUT": "part", "POST": "completion"}.get(self.command) if "uploadId=" in self.path else None
-        kind = kind or {"PUT": "probe", "POST": "creation"}.get(self.command)
+        kind = kind or {"POST": "creation"}.get(self.command)
+        if ".shardfold-probe" in self.path:
+            kind = "probe"
         checksum = base64.b64encode(hashlib.md5(self.body).digest()).decode()
         with contextlib.suppress(ConnectionError):
             if self.server.is_down:

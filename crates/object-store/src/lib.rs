@@ -43,9 +43,14 @@ struct ErrorDocument {
     code: String,
 }
 
+/// Returns `None` unless the root element of `text` has the elements of `T`. Some stores declare no XML namespace.
+pub fn parse_document<T: serde::de::DeserializeOwned>(text: &str) -> Option<T> {
+    quick_xml::de::from_str(text).ok()
+}
+
 fn build_status_error(status: StatusCode, text: &str) -> Error {
-    let is_transient = quick_xml::de::from_str(text)
-        .is_ok_and(|document: ErrorDocument| TRANSIENT_ERROR_CODES.contains(&document.code.as_str()));
+    let is_transient = parse_document(text)
+        .is_some_and(|document: ErrorDocument| TRANSIENT_ERROR_CODES.contains(&document.code.as_str()));
     let code = match status.as_u16() {
         _ if is_transient => ErrorCode::Unavailable,
         401 | 403 => ErrorCode::Unauthorized,

@@ -3,7 +3,6 @@
 use std::fmt::Display;
 use std::io;
 use std::ops::Range;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,10 +30,8 @@ use super::state_file::{
 use crate::client::Client;
 use crate::dialer::MAX_DATA_MESSAGE_BYTES;
 use crate::files::{RESULT_DTYPE_KEY, TensorSet};
-use crate::model::open_tensors;
 use crate::parallel::{map_parallel, run_blocking};
-use crate::source::{RangeSource, Update};
-use crate::stored_object::{Sidecar, StoredObject, URL_PREFIX};
+use crate::source::RangeSource;
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// How often each aggregator is asked what it lacks. Slices can move at any time before the commit.
@@ -53,27 +50,8 @@ struct HashedState {
     sums: Vec<ImportedSum>,
 }
 
-fn add_skip_advice(error: Error) -> Error {
+pub(super) fn add_skip_advice(error: Error) -> Error {
     Error::new(error.code, format!("{error}; {SKIP_ADVICE}"))
-}
-
-/// Opens the `sidecar` beside `update`, or else beside the file to which it links, if there is one.
-pub(crate) async fn open_sidecar(update: &Update, sidecar: Sidecar) -> Result<Option<TensorSet>> {
-    let Update::Path(path) = update else { return Ok(None) };
-    let name = match path.to_str().and_then(|name| sidecar.build_name(name)) {
-        Some(url) if url.starts_with(URL_PREFIX) => {
-            StoredObject::from_url(&url)?.compare_content(None).await?.map(|_| url)
-        }
-        own_name => {
-            let target_name = path.canonicalize().ok().and_then(|target| sidecar.build_name(target.to_str()?));
-            own_name.into_iter().chain(target_name).find(|name| Path::new(name).symlink_metadata().is_ok())
-        }
-    };
-    let Some(name) = name else { return Ok(None) };
-    open_tensors(Update::Path(name.into())).await.map(Some).map_err(|error| match sidecar {
-        Sidecar::OptimizerState => add_skip_advice(error),
-        Sidecar::ModelFiles => Error::new(error.code, format!("{error}; pass --files or --no-files to ignore it")),
-    })
 }
 
 async fn hash_ranges(source: Arc<dyn RangeSource>, ranges: Vec<Range<u64>>) -> Result<Vec<Digest>> {
@@ -113,7 +91,7 @@ async fn check_result(state: &TensorSet, weights: Arc<dyn RangeSource>, byte_cou
 }
 
 /// Returns the metadata entry `key` of `tensors`, or the default if there is none.
-fn parse_entry<T: Default, E: Display>(
+pub(super) fn parse_entry<T: Default, E: Display>(
     tensors: &TensorSet,
     key: &str,
     parse: impl Fn(&str) -> std::result::Result<T, E>,

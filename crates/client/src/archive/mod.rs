@@ -2,10 +2,12 @@
 //! any optimizer state, and one for any files of the model.
 
 mod import;
+mod manifest;
+mod objects;
 mod parts;
 mod state_file;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
@@ -28,14 +30,15 @@ use shardfold_core::update_kind::ResultDtype;
 use shardfold_object_store::{StatusCode, has_status};
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::import::{ArchiveImport, open_sidecar};
+pub(crate) use self::import::ArchiveImport;
+pub(crate) use self::manifest::open_sidecar;
 use self::parts::{ExcerptPlan, PartPlan, count_excerpt_bytes, plan_file, plan_parts};
-use self::state_file::{build_state_layout, combine_digests};
+use self::state_file::combine_digests;
 use crate::client::{Client, expect_response};
 use crate::dialer::MAX_DATA_MESSAGE_BYTES;
 use crate::fetch::{RoundResult, get_key};
 use crate::files::RESULT_DTYPE_KEY;
-use crate::stored_object::{ObjectIdentity, Sidecar, StoredObject, build_argument_error, retry_request};
+use crate::stored_object::{ObjectIdentity, StoredObject, build_argument_error, retry_request};
 
 const PARTS_PER_AGGREGATOR: usize = 8;
 const MAX_UPLOAD_COUNT: usize = 4;
@@ -43,7 +46,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(READER_PIN_MS / 10);
 
 /// What an object holds.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Content {
     Result,
     /// The slices of each variable in turn.
@@ -179,63 +182,13 @@ impl Client {
         outcome
     }
 
-    async fn write_objects(&self, result: &RoundResult, object: &StoredObject, should_overwrite: bool) -> Result<bool> {
-        let sidecars = [(Sidecar::OptimizerState, Content::OptimizerState), (Sidecar::ModelFiles, Content::ModelFiles)]
-            .map(|(sidecar, content)| Some((object.locate_sidecar(sidecar)?, content)));
-        let mut changes = Vec::new();
-        for (object, content) in [(object.clone(), Content::Result)].into_iter().chain(sidecars.into_iter().flatten()) {
-            let expected = content.build_identity(result)?;
-            let is_equal = object.compare_content(expected.as_ref()).await?;
-            if is_equal == Some(false) && !should_overwrite {
-                let message =
-                    format!("{object} exists and is not round {}; pass --overwrite to replace it", result.round);
-                return Err(Error::new(ErrorCode::Conflict, message));
-            }
-            if is_equal.map_or(expected.is_some(), |_| should_overwrite) {
-                changes.push((object, content, expected));
-            }
-        }
-        if !should_overwrite && !changes.is_empty() {
-            object.check_conditional_writes().await?;
-        }
-        // No object changes until all parts are stored. Weights never appear before their sidecars, nor lose them first.
-        let (mut uploads, mut completed) = (VecDeque::new(), Vec::new());
-        let writing = async {
-            for (object, content, identity) in changes.iter().rev() {
-                if let Some(identity) = identity {
-                    uploads.push_back((object, identity, self.upload_parts(result, object, *content, identity).await?));
-                }
-            }
-            while let Some((object, identity, (id, entity_tags))) = uploads.front() {
-                object.complete_upload(id, entity_tags, identity, should_overwrite).await?;
-                completed.extend(uploads.pop_front());
-            }
-            Ok(())
-        };
-        let outcome: Result<()> = writing.await;
-        for (object, _, (id, _)) in &uploads {
-            object.abort_upload(id).await;
-        }
-        // Another command has stored other weights, to which this round's sidecars do not belong.
-        let is_conflict = matches!(outcome, Err(Error { code: ErrorCode::Conflict, .. })) && !should_overwrite;
-        for (sidecar, identity, _) in completed {
-            if is_conflict && sidecar.compare_content(Some(identity)).await? == Some(true) {
-                sidecar.delete_object().await?;
-            }
-        }
-        outcome?;
-        for (object, ..) in changes.iter().filter(|(.., identity)| identity.is_none()) {
-            object.delete_object().await?;
-        }
-        Ok(!changes.is_empty())
-    }
-
     /// Returns the ID of the incomplete upload, and the entity tags of its parts.
     async fn upload_parts(
         &self,
         result: &RoundResult,
         object: &StoredObject,
         content: Content,
+        layout: &Layout,
         identity: &ObjectIdentity,
     ) -> Result<(String, Vec<String>)> {
         let mut slices: Vec<Range<u64>> = Vec::new();
@@ -244,15 +197,7 @@ impl Client {
             let start = slices.last().map_or(0, |previous| previous.end);
             slices.push(start..start + geometry.count_sum_bytes(key));
         }
-        let layout = match content.build_layout(result) {
-            Some(layout) => layout,
-            None => build_state_layout(
-                &result.clone().skip_frozen_tensors(),
-                self.count_adam_steps(result.round).await?,
-                self.get_round(result.round).await?.learning_rate_step_count,
-            ),
-        };
-        let parts = plan_parts(&layout, &slices).map_err(build_argument_error)?;
+        let parts = plan_parts(layout, &slices).map_err(build_argument_error)?;
         let upload = Upload {
             client: self,
             object,

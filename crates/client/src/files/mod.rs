@@ -46,6 +46,8 @@ pub const FLAT_TENSOR_NAME: &str = "vector";
 /// The metadata entry of an archived result with the `ResultDtype` in which sites got it, unless that is F32. It describes
 /// one round, so it is no part of a model.
 pub(crate) const RESULT_DTYPE_KEY: &str = "shardfold.result_dtype";
+/// The metadata entry that all objects of an archived round share. It is no part of a model either.
+pub(crate) const MANIFEST_KEY: &str = "shardfold.archive";
 
 /// Reads the layout of the model at `path`. Tensors whose names match one of `copy_globs` are copied, not averaged.
 /// The rank files of `torch.distributed.checkpoint` need `rank_count`.

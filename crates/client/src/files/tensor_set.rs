@@ -18,7 +18,7 @@ use super::checkpoint::{CheckpointDirectory, InputFiles};
 use super::extents::{InputFile, Location, Storage};
 use super::formats::{self, Header, Index, TensorEntry};
 use super::rank_files::{RankFileName, SHARDING_KEY};
-use super::{RESULT_DTYPE_KEY, build_file_error, format_list};
+use super::{MANIFEST_KEY, RESULT_DTYPE_KEY, build_file_error, format_list};
 use crate::source::MemoryTensor;
 
 pub(super) struct StoredTensor {
@@ -81,6 +81,7 @@ impl TensorSet {
         let tensors = self.tensors.iter().map(|tensor| tensor.spec.clone()).collect();
         let mut metadata = self.metadata.clone();
         metadata.remove(RESULT_DTYPE_KEY);
+        metadata.remove(MANIFEST_KEY);
         Layout { tensors, metadata }
     }
 

@@ -1,18 +1,17 @@
 //! One object of an S3-compatible store.
 
 mod credentials;
+mod probe;
 mod source;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rusty_s3::actions::{CompleteMultipartUploadResponse, CreateMultipartUpload};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
+use serde::{Deserialize, Serialize};
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::protocol::archive::ArchiveDestination;
-use shardfold_object_store::{
-    CHECKSUM_HEADER, Method, StatusCode, StoreClient, StoreResponse, has_status, may_be_unsupported_header,
-};
+use shardfold_object_store::{CHECKSUM_HEADER, Method, StoreClient, StoreResponse, parse_document};
 use shardfold_transport::apply_jitter;
 use tokio::sync::OnceCell;
 
@@ -20,9 +19,9 @@ use self::credentials::CredentialSource;
 pub(crate) use self::source::open_tensors;
 
 pub const URL_PREFIX: &str = "s3://";
-/// The user metadata that identifies the tensor data of an archived object.
+/// The user metadata with the ID of an object's `ArchiveManifest`. Without a manifest, it identifies the tensor data.
 const DIGEST_HEADER: &str = "x-amz-meta-shardfold-digest";
-/// The user metadata with the BLAKE3 hash of its safetensors header. Objects of releases before 0.4.0 lack it.
+/// The user metadata with the BLAKE3 hash of the safetensors header of an object without a manifest, from 0.4.0 on.
 const LAYOUT_DIGEST_HEADER: &str = "x-amz-meta-shardfold-layout-digest";
 /// A request must begin within this time.
 const SIGNATURE_LIFETIME: Duration = Duration::from_secs(15 * 60);
@@ -30,12 +29,6 @@ const SIGNATURE_LIFETIME: Duration = Duration::from_secs(15 * 60);
 const RETRY_DURATION: Duration = Duration::from_secs(30);
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const IF_ABSENT_HEADER: (&str, &str) = ("if-none-match", "*");
-/// The empty object with which `check_conditional_writes` tests a store, beside the archived ones.
-const PROBE_NAME: &str = ".shardfold-probe";
-/// The Base64 of the MD5 hash of no bytes.
-const PROBE_CHECKSUM: &str = "1B2M2Y8AsgTpgAmY7PhCfg==";
-/// Two writes suffice unless concurrent commands delete the object between them.
-const MAX_PROBE_WRITE_COUNT: usize = 8;
 
 #[derive(Clone)]
 pub struct StoredObject {
@@ -51,9 +44,23 @@ pub struct StoredObject {
 
 /// Identifies the bytes of a safetensors object.
 pub(crate) struct ObjectIdentity {
-    /// `None` for optimizer state, whose tensors follow from the result's and whose metadata depends on the release.
+    /// `None` if `data_digest` covers it, and for optimizer state, whose tensors follow from the result's and whose
+    /// metadata depends on the release.
     pub header: Option<Vec<u8>>,
     pub data_digest: String,
+}
+
+#[derive(Deserialize)]
+struct CreatedUpload {
+    #[serde(rename = "UploadId")]
+    id: String,
+}
+
+/// An error document has no such element.
+#[derive(Deserialize)]
+struct CompletedUpload {
+    #[serde(rename = "ETag")]
+    _entity_tag: String,
 }
 
 /// Repeats `attempt`, which receives the number of earlier attempts, while its error is retryable.
@@ -80,10 +87,20 @@ fn sign_action<'a>(mut action: impl S3Action<'a>, headers: &[(&str, &str)]) -> S
 }
 
 /// A safetensors file that an archive has beside a result.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Sidecar {
     OptimizerState,
     ModelFiles,
+}
+
+impl std::fmt::Display for Sidecar {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::OptimizerState => "optimizer state",
+            Self::ModelFiles => "the model's files",
+        })
+    }
 }
 
 impl Sidecar {
@@ -217,6 +234,14 @@ impl StoredObject {
         retry_request(|_| self.has_prefix(header, entity_tag)).await.map(Some)
     }
 
+    /// Returns whether the object exists, and `archive` wrote it.
+    pub(crate) async fn is_archived(&self) -> Result<bool> {
+        match self.read_headers().await {
+            Err(error) if error.code == ErrorCode::NotFound => Ok(false),
+            response => Ok(response?.get_header(DIGEST_HEADER).is_ok()),
+        }
+    }
+
     /// Makes one attempt.
     async fn has_prefix(&self, prefix: &[u8], entity_tag: &str) -> Result<bool> {
         let (mut response, mut bytes) = (self.read_range(0..prefix.len() as u64, entity_tag).await?, Vec::new());
@@ -252,69 +277,21 @@ impl StoredObject {
         Ok(response)
     }
 
-    /// Fails with `Conflict` if the store refuses or ignores `If-None-Match`, so that one command could replace another's object.
-    pub(crate) async fn check_conditional_writes(&self) -> Result<()> {
-        let prefix = self.key.rsplit_once('/').map_or("", |(prefix, _)| prefix);
-        let probe = Self { key: prefix.into(), ..self.clone() }.join_name(PROBE_NAME);
-        let check_store = async || {
-            let is_supported = probe.is_repeated_write_refused().await;
-            // The credentials need not permit it. The next check then finds the object, with its first write.
-            if let Err(error) = probe.send_deletion().await {
-                tracing::debug!("cannot delete {error}");
-            }
-            if is_supported? { Ok(()) } else { Err(self.build_unconditional_error("does not honor it")) }
-        };
-        self.condition_check.get_or_try_init(check_store).await.copied()
-    }
-
-    async fn is_repeated_write_refused(&self) -> Result<bool> {
-        let headers = [IF_ABSENT_HEADER, (CHECKSUM_HEADER, PROBE_CHECKSUM)];
-        let sign_url =
-            |credentials: &Credentials| sign_action(self.bucket.put_object(Some(credentials), &self.key), &headers);
-        for _ in 0..MAX_PROBE_WRITE_COUNT {
-            match retry_request(|_| self.send_request(Method::PUT, &headers, "", sign_url)).await {
-                // Credentials for only the archived keys cannot run the check.
-                Err(error) if error.code == ErrorCode::Unauthorized => return Ok(true),
-                Err(error) if has_status(&error, StatusCode::PRECONDITION_FAILED) => return Ok(true),
-                Err(error) if !has_status(&error, StatusCode::CONFLICT) => {
-                    return Err(self.explain_refused_condition(error));
-                }
-                _ => {}
-            }
-        }
-        Ok(false)
-    }
-
-    /// Takes the error of a request with `IF_ABSENT_HEADER`.
-    fn explain_refused_condition(&self, error: Error) -> Error {
-        match may_be_unsupported_header(&error) {
-            true => self.build_unconditional_error(&format!("has refused it ({error})")),
-            false => error,
-        }
-    }
-
-    fn build_unconditional_error(&self, cause: &str) -> Error {
-        let message = format!(
-            "only a write with If-None-Match keeps a concurrent command's object, and the store of bucket {} {cause}; \
-             pass --overwrite if no other command writes these keys",
-            self.bucket.name()
-        );
-        Error::new(ErrorCode::Conflict, message)
-    }
-
     /// Returns the upload's ID.
     pub(crate) async fn create_upload(&self, identity: &ObjectIdentity) -> Result<String> {
         let layout_digest = identity.header.as_ref().map(|header| blake3::hash(header).to_string());
         let mut headers = vec![(DIGEST_HEADER, &*identity.data_digest)];
         headers.extend(layout_digest.as_deref().map(|digest| (LAYOUT_DIGEST_HEADER, digest)));
+        self.start_upload(&headers).await
+    }
+
+    async fn start_upload(&self, headers: &[(&str, &str)]) -> Result<String> {
         let sign_url = |credentials: &Credentials| {
-            sign_action(self.bucket.create_multipart_upload(Some(credentials), &self.key), &headers)
+            sign_action(self.bucket.create_multipart_upload(Some(credentials), &self.key), headers)
         };
         retry_request(|_| async {
-            let text = self.send_request(Method::POST, &headers, "", sign_url).await?.read_text().await?;
-            let response =
-                CreateMultipartUpload::parse_response(&text).map_err(|_| self.build_response_error(&text))?;
-            Ok(response.upload_id().into())
+            let text = self.send_request(Method::POST, headers, "", sign_url).await?.read_text().await?;
+            parse_document(&text).map(|upload: CreatedUpload| upload.id).ok_or_else(|| self.build_response_error(&text))
         })
         .await
     }
@@ -325,32 +302,37 @@ impl StoredObject {
         Ok(sign_action(action, &[(CHECKSUM_HEADER, checksum)]))
     }
 
-    /// Without `should_overwrite`, it fails with `Conflict` if another object has appeared during the upload.
+    /// Makes one attempt.
+    async fn send_completion(&self, upload_id: &str, entity_tags: &[String], headers: &[(&str, &str)]) -> Result<()> {
+        let tags = entity_tags.iter().map(String::as_str);
+        let body = self.bucket.complete_multipart_upload(None, &self.key, upload_id, tags).body();
+        let body = body.expect("the list of parts has an XML encoding");
+        // The signature does not cover the body.
+        let sign_url = |credentials: &Credentials| {
+            let tags = std::iter::empty::<&str>();
+            sign_action(self.bucket.complete_multipart_upload(Some(credentials), &self.key, upload_id, tags), headers)
+        };
+        // S3 sends the status 200 before it knows the outcome.
+        let text = self.send_request(Method::POST, headers, &body, sign_url).await?.read_text().await?;
+        parse_document::<CompletedUpload>(&text).map(drop).ok_or_else(|| self.build_response_error(&text))
+    }
+
+    /// Returns false if another command may have written the same bytes instead. Without `should_overwrite`, it fails with
+    /// `Conflict` if another object has appeared during the upload.
     pub(crate) async fn complete_upload(
         &self,
         upload_id: &str,
         entity_tags: &[String],
         identity: &ObjectIdentity,
         should_overwrite: bool,
-    ) -> Result<()> {
-        let tags: Vec<&str> = entity_tags.iter().map(String::as_str).collect();
-        let body = self.bucket.complete_multipart_upload(None, &self.key, upload_id, tags.into_iter()).body();
-        let body = &body.expect("the list of parts has an XML encoding");
+    ) -> Result<bool> {
         let headers: &[_] = if should_overwrite { &[] } else { &[IF_ABSENT_HEADER] };
-        // The signature does not cover the body.
-        let sign_url = |credentials: &Credentials| {
-            let tags = std::iter::empty::<&str>();
-            sign_action(self.bucket.complete_multipart_upload(Some(credentials), &self.key, upload_id, tags), headers)
-        };
         let completing = retry_request(|_| async {
-            // S3 sends the status 200 before it knows the outcome.
-            let text = match self.send_request(Method::POST, headers, body, sign_url).await {
-                Err(error) if !should_overwrite => return Err(self.explain_refused_condition(error)),
-                response => response?.read_text().await?,
-            };
-            CompleteMultipartUploadResponse::parse(&text).map(drop).map_err(|_| self.build_response_error(&text))
+            match self.send_completion(upload_id, entity_tags, headers).await {
+                Err(error) if !should_overwrite => Err(self.explain_refused_condition(error)),
+                outcome => outcome.map(|()| true),
+            }
         });
-        // A store may honor the condition for a simple write and not for a completion.
         let has_appeared = !should_overwrite && self.compare_content(None).await?.is_some();
         match if has_appeared { Err(self.build_conflict_error()) } else { completing.await } {
             // An attempt whose response was lost has ended the upload, or another command has written the same bytes.
@@ -358,7 +340,7 @@ impl StoredObject {
                 match self.compare_content(Some(identity)).await? {
                     Some(true) => {
                         _ = self.send_abort(upload_id).await;
-                        Ok(())
+                        Ok(false)
                     }
                     Some(false) if !should_overwrite => Err(self.build_conflict_error()),
                     _ => Err(error),
@@ -368,7 +350,7 @@ impl StoredObject {
         }
     }
 
-    fn build_conflict_error(&self) -> Error {
+    pub(crate) fn build_conflict_error(&self) -> Error {
         let message = format!("another command wrote {self} during this upload; pass --overwrite to replace it");
         Error::new(ErrorCode::Conflict, message)
     }

@@ -58,6 +58,9 @@ pub struct ModelChange {
     /// beside an archived file, or else keeps the model's.
     #[serde(default)]
     pub file_paths: Option<Vec<PathBuf>>,
+    /// Keeps the model's files, whichever the published tensors come with.
+    #[serde(default)]
+    pub should_keep_files: bool,
 }
 
 enum FileChange {
@@ -67,11 +70,15 @@ enum FileChange {
 }
 
 impl FileChange {
-    async fn read_files(update: &Update, paths: Option<Vec<PathBuf>>) -> Result<Self> {
-        let contents = match paths {
+    async fn read_files(update: &Update, weights: &TensorSet, change: &ModelChange) -> Result<Self> {
+        let contents = match change.file_paths.clone() {
+            Some(_) if change.should_keep_files => {
+                return Err(Error::new(ErrorCode::InvalidArgument, "files and keep_files exclude each other"));
+            }
             Some(paths) if paths.is_empty() => return Ok(Self::Remove),
             Some(paths) => run_blocking(move || FileContents::read_paths(&paths)).await?,
-            None => match open_sidecar(update, Sidecar::ModelFiles).await? {
+            None if change.should_keep_files => return Ok(Self::Keep),
+            None => match open_sidecar(update, weights, Sidecar::ModelFiles).await? {
                 Some(tensors) => run_blocking(move || FileContents::read_tensors(tensors)).await?,
                 None => return Ok(Self::Keep),
             },
@@ -106,15 +113,7 @@ impl Client {
             let path = path.clone();
             run_blocking(move || check_latest_save(&path)).await?;
         }
-        let state = if change.should_skip_optimizer_state {
-            None
-        } else {
-            open_sidecar(&update, Sidecar::OptimizerState).await?
-        };
-        let files = FileChange::read_files(&update, change.file_paths.take()).await?;
-        if matches!(files, FileChange::Replace(_)) {
-            self.call(Request::CheckFeatureVersion(FeatureVersion::V7)).await?;
-        }
+        let mut state = None;
         let (name, current) = self.get_named_model().await?;
         let Publication { source, kind, new_model, result_dtype } = match update {
             Update::Source(source) => {
@@ -122,7 +121,15 @@ impl Client {
             }
             update => {
                 change.should_ignore_metadata |= !has_metadata_header(&update);
-                self.bind_publication(open_tensors(update).await?, change, files, &current).await?
+                let tensors = open_tensors(update.clone()).await?;
+                if !change.should_skip_optimizer_state {
+                    state = open_sidecar(&update, &tensors, Sidecar::OptimizerState).await?;
+                }
+                let files = FileChange::read_files(&update, &tensors, &change).await?;
+                if matches!(files, FileChange::Replace(_)) {
+                    self.call(Request::CheckFeatureVersion(FeatureVersion::V7)).await?;
+                }
+                self.bind_publication(tensors, change, files, &current).await?
             }
         };
         let (geometry, layout_id) = match &new_model {

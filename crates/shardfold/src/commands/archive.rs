@@ -79,6 +79,14 @@ pub async fn archive_rounds(arguments: ArchiveArguments, context: &Context) -> C
             );
             return Err(Error::new(ErrorCode::InvalidArgument, message).into());
         }
+        if round.is_none() && archiver.client.get_round(result.round).await?.is_state_missing {
+            let message = format!(
+                "the latest round has the weights of an archive without their optimizer state or rounding; let that `model \
+                 publish` finish or repeat it, or pass --round {} to archive the weights all the same",
+                result.round
+            );
+            return Err(Error::new(ErrorCode::InvalidArgument, message).into());
+        }
         archiver.archive_result(&result).await?;
     }
     Ok(())
