@@ -1,17 +1,16 @@
 """A publish of an archive gets the weights, files and optimizer state of one round, or an error."""
 # ruff: noqa: F811
 
-import os
 import re
-from pathlib import Path
 
 import pytest
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
-from tests.support.command import EXIT_REFUSED, EXIT_USAGE, Process, wait_until
+from tests.support.command import BINARY, EXIT_REFUSED, EXIT_USAGE, Process, wait_until
 from tests.support.object_store import BUCKET
 from tests.support.reference import assert_same_tensors
+from tests.support.releases import get_release_binary
 from tests.test_archive import create_cluster, proxy, store  # noqa: F401
 from tests.test_model_changes import SITES, WEIGHTS, check_round, publish_model, save_updates  # noqa: F401
 from tests.test_model_files import FILES, OTHER_FILES, fetch_files, paths, write_files  # noqa: F401
@@ -40,6 +39,11 @@ def forward_request(request):
 
 def refuse_request(request):
     request.send_failure(403, "AccessDenied")
+
+
+def run_release(release, cluster, *arguments):
+    command = [get_release_binary(release), *arguments, "--profile", cluster.get_profile(), "--json"]
+    return Process(command, cluster.environment).wait_for_exit()
 
 
 def download_archive(store, tmp_path):
@@ -136,19 +140,53 @@ def test_archive_without_a_manifest_is_restored_only_with_its_own_files(cluster,
     assert fetch_files(cluster, restored["round"]) == FILES
 
 
-@pytest.mark.skipif(
-    "SHARDFOLD_PREVIOUS_BINARY" not in os.environ, reason="SHARDFOLD_PREVIOUS_BINARY is not set"
-)
 def test_archive_of_the_previous_release_counts_as_the_round(cluster, paths, url):
     cluster.run_round(paths, WEIGHTS, base=1, optimizer="sgd")
-    binary, profile = Path(os.environ["SHARDFOLD_PREVIOUS_BINARY"]), cluster.get_profile()
-    command = Process([binary, "archive", url, "--profile", profile, "--json"], cluster.environment)
-    command.wait_for_exit().expect_success()
+    run_release("0.7.0", cluster, "archive", url).expect_success()
     assert not cluster.run_command("archive", url).expect_success()["written"]
     publish_model(cluster, paths[2], "--no-files")
     restored = cluster.run_command("model", "publish", url).expect_success()
     assert restored["has_optimizer_state"]
     assert fetch_files(cluster, restored["round"]) == FILES
+
+
+def test_release_without_the_step_count_archives_no_scheduled_round(cluster, paths, url):
+    cluster.run_round(paths, WEIGHTS, base=1, optimizer="sgd", warmup_rounds=3)
+    run_release("0.6.0", cluster, "archive", url).expect_error(EXIT_REFUSED, "0.7.0")
+
+
+def test_earlier_release_restores_no_part_of_an_archive_that_it_cannot_read(cluster, paths, url):
+    cluster.run_round(paths, WEIGHTS, base=1, optimizer="sgd", warmup_rounds=3, result_dtype="bf16")
+    cluster.run_command("archive", url).expect_success()
+    publish_model(cluster, paths[1], "--no-files")
+    for release in ("0.6.0", "0.7.0"):
+        refused = run_release(release, cluster, "model", "publish", url, "--new-layout")
+        refused.expect_error(EXIT_REFUSED, "describes an archive")
+    run_release("0.6.0", cluster, "model", "publish", url).expect_error(EXIT_REFUSED, "0.7.0 or later")
+
+
+def test_outputs_of_a_model_that_took_the_entries_of_an_archive_are_no_archives(
+    start_cluster, paths, tmp_path
+):
+    """Release 0.6.0 makes all metadata of `--like` the model's."""
+    metadata = {"shardfold.result_dtype": "bf16", "format": "pt"}
+    save_file(load_file(paths[1]), path := tmp_path / "archive.safetensors", metadata)
+    cluster = start_cluster(path, SITES, binary=get_release_binary("0.6.0"), coordinators=1, aggregators=2)
+    publish_model(cluster, path)
+    cluster.binary = BINARY
+    with safe_open(cluster.fetch_round(1, ".safetensors"), "numpy") as file:
+        assert file.metadata() == {"format": "pt"}
+
+
+def test_round_with_another_step_count_is_not_the_archived_one(cluster, paths, url):
+    """Both rounds have the peak rate, so only the step count differs."""
+    options = {"optimizer": "sgd", "warmup_rounds": 1, "base": 1}
+    first, second = (cluster.run_round(paths, WEIGHTS, first_step=step, **options) for step in (4, 5))
+    assert_same_tensors(
+        *(load_file(cluster.fetch_round(number, ".safetensors")) for number in (first, second))
+    )
+    cluster.run_command("archive", url, round=first).expect_success()
+    cluster.run_command("archive", url, round=second).expect_error(EXIT_REFUSED, "--overwrite")
 
 
 def test_overwrite_deletes_no_object_of_another_writer(cluster, paths, store, url, tmp_path):
@@ -163,7 +201,9 @@ def test_weights_of_an_unfinished_import_are_not_archived_as_a_whole_round(clust
     cluster.run_command("archive", url).expect_success()
     weights_round = publish_model(cluster, url) - 1
     cluster.run_command("model", "rollback", weights_round).expect_success()
-    cluster.run_command("archive", url, "--overwrite").expect_error(EXIT_USAGE, "without their optimizer state")
+    cluster.run_command("archive", url, "--overwrite").expect_error(
+        EXIT_USAGE, "without their optimizer state"
+    )
 
     prefix = url.removesuffix(".safetensors")
     cluster.start_command("archive", prefix, "--follow", round=weights_round)
@@ -180,7 +220,9 @@ def test_weights_of_an_unfinished_import_are_not_archived_as_a_whole_round(clust
 def test_store_that_ignores_the_condition_of_a_completion_needs_overwrite(cluster, proxy, url):
     def ignore_condition(request):
         if request.command == "POST" and "If-None-Match" in request.headers:
-            request.send_reply(200, [], b"<CompleteMultipartUploadResult><ETag>0</ETag></CompleteMultipartUploadResult>")
+            request.send_reply(
+                200, [], b"<CompleteMultipartUploadResult><ETag>0</ETag></CompleteMultipartUploadResult>"
+            )
         else:
             forward_request(request)
 

@@ -85,6 +85,7 @@ def test_prompt_adapter_replaces_no_whole_model(start_cluster, tmp_path):
         "model-00001-of-00001.safetensors",
         "trained.safetensors",
         "trained.sft",
+        "trained.model",
         "steps/100",
         "pytorch_model.fp16.bin",
         "pytorch_model.bin",
@@ -159,6 +160,8 @@ def test_later_logs_and_tokenizers_are_ignored(start_cluster, tmp_path):
         ".git/pack",
     ]
     save_in_order(directory, {"model.safetensors": TRAINED} | dict.fromkeys(names, TRAINING_STATE))
+    for name in ("source.spm", "spm_char.model", "bpe.codes", "prophetnet.tokenizer"):
+        (directory / name).write_bytes(b"\n\x0e\n\x05<unk>" * 1000)
     cluster.submit_update(1, directory, cluster.open_round([1], min_sites=1)).expect_success()
 
 
@@ -550,3 +553,45 @@ def test_output_that_a_diffusers_index_overrides_is_refused(cluster, tmp_path):
     (directory / INDEX_NAME).rename(directory / f"diffusion_pytorch_{INDEX_NAME}")
     result = cluster.run_command("fetch", directory / "diffusion_pytorch_model.safetensors")
     result.expect_error(EXIT_USAGE, INDEX_NAME)
+
+
+@pytest.mark.parametrize("name", ["head.npy", "head"])
+def test_later_save_of_one_small_tensor_is_refused(start_cluster, tmp_path, name):
+    model = MODEL | {"large": np.ones(100_000, np.float32)}
+    cluster, directory = publish_model(start_cluster, tmp_path, model), tmp_path / "site"
+    save_in_order(directory, {"model.safetensors": model | TRAINED})
+    with (directory / name).open("wb") as file:
+        np.save(file, TRAINED["norm"])
+    expect_accepted_file(cluster, directory, name)
+
+
+def test_shards_of_two_saves_are_refused(start_cluster, tmp_path):
+    cluster = publish_model(start_cluster, tmp_path, MODEL)
+    directory = save_checkpoint(tmp_path / "site", TRAINED, 2)
+    first_shard, second_shard = sorted(directory.glob("*.safetensors"))
+    for seconds, path in enumerate([second_shard, directory / INDEX_NAME, first_shard], 1):
+        os.utime(path, (seconds, seconds))
+    cluster.run_command("model", "publish", directory).expect_error(EXIT_USAGE, "interrupted")
+    expect_accepted_file(cluster, directory, first_shard.name, INDEX_NAME)
+
+    (record_directory := directory / ".cache/huggingface/download").mkdir(parents=True)
+    (record_path := record_directory / f"{first_shard.name}.metadata").write_text("commit\netag\n3.012\n")
+    cluster.run_command("model", "publish", directory).expect_success()
+    record_path.unlink()
+    os.utime(second_shard, (4, 4))
+    cluster.run_command("model", "publish", directory).expect_success()
+
+
+def test_fetch_deletes_no_numbered_snapshot(cluster, tmp_path):
+    names = [f"model-{index}-of-3.safetensors" for index in (1, 2, 3)] + ["model.safetensors"]
+    save_in_order(tmp_path, dict.fromkeys(names, TRAINED))
+    cluster.run_command("fetch", tmp_path).expect_success()
+    assert [load_file(tmp_path / name)["embed"][0] for name in names] == [2, 2, 2, 1]
+
+
+@pytest.mark.parametrize("name", ["whole.npy", "whole.f32"])
+def test_skip_frozen_replaces_no_vector_of_the_whole_model(start_cluster, tmp_path, name):
+    cluster, path = publish_model(start_cluster, tmp_path, MODEL, freeze="embed"), tmp_path / name
+    cluster.run_command("fetch", path).expect_success()
+    cluster.run_command("fetch", path, "--skip-frozen").expect_error(EXIT_USAGE, "frozen tensors")
+    assert path.read_bytes().endswith(VECTOR.tobytes())

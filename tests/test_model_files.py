@@ -4,7 +4,6 @@
 import json
 import os
 import random
-from pathlib import Path
 
 import pytest
 from safetensors.numpy import load_file
@@ -13,6 +12,7 @@ from tests.support.command import EXIT_REFUSED, EXIT_USAGE, Process, wait_until
 from tests.support.object_store import BUCKET
 from tests.support.recovery import recover_after_all_reports
 from tests.support.reference import assert_same_tensors
+from tests.support.releases import get_release_binary
 from tests.test_archive import create_cluster, store  # noqa: F401
 from tests.test_backup import create_backup, restore_backup
 from tests.test_model_changes import (  # noqa: F401
@@ -35,15 +35,15 @@ OTHER_FILES = {"config.json": b'{"model_type": "second"}', "vocab.txt": b"a\nb\n
 
 
 def write_files(directory, files):
-    directory.mkdir(exist_ok=True)
     for name, content in files.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
         (directory / name).write_bytes(content)
     return directory
 
 
 def read_files(directory):
-    paths = [path for path in directory.iterdir() if not path.name.startswith((".", "model"))]
-    return {path.name: path.read_bytes() for path in paths}
+    paths = {str(path.relative_to(directory)): path for path in directory.rglob("*") if path.is_file()}
+    return {name: path.read_bytes() for name, path in paths.items() if not name.startswith((".", "model"))}
 
 
 def fetch_files(cluster, round_number=None, site=1, **options):
@@ -81,7 +81,7 @@ def test_files_follow_rounds_rollbacks_and_model_changes(cluster, paths, save_up
     publish_model(cluster, paths[2], "--files", *(tmp_path / "first" / name for name in FILES))
     rollback = cluster.run_command("model", "rollback", averaged).expect_success()["round"]
     larger_path, adapters = save_updates(2, backbone=40_000, head=7)[1], save_updates(3, head=7)
-    frozen = publish_model(cluster, larger_path, "--freeze", "backbone", "--slices", 2)
+    frozen = publish_model(cluster, larger_path, "--freeze", "backbone", "--slices", 2, "--keep-files")
     verify_round(cluster, frozen, {0: larger_path})
     adapted = cluster.run_round(adapters, WEIGHTS)
     check_round(cluster, adapted, load_file(larger_path) | compute_mean(adapters))
@@ -112,14 +112,17 @@ def test_fetch_keeps_the_files_that_the_site_has_saved_or_changed(cluster, paths
     assert read_files(directory) == FILES | own_files
 
     (directory / "merges.txt").write_bytes(b"edited")
-    own_files["merges.txt"] = b"edited"
     publish_model(cluster, paths[2], "--files", write_files(tmp_path / "second", OTHER_FILES))
-    assert fetch_report() == ([], ["config.json", "vocab.txt"])
-    assert read_files(directory) == own_files
+    cluster.run_command("fetch", directory, site=1).expect_error(EXIT_USAGE, "site's own")
+    cluster.run_command("fetch", directory, site=1, files="overwrite").expect_error(EXIT_USAGE, "merges.txt")
+    assert read_files(directory) == FILES | own_files | {"merges.txt": b"edited"}
+    (directory / "merges.txt").unlink()
     assert fetch_report(files="overwrite") == (["config.json", "vocab.txt"], [])
     assert read_files(directory) == own_files | OTHER_FILES and outside.read_bytes() == b"linked"
+    (directory / "merges.txt").write_bytes(b"edited")
     assert fetch_report(round=1) == (["config.json", "tokenizer.json"], ["merges.txt"])
     assert read_files(directory) == FILES | {"notes.txt": b"own", "merges.txt": b"edited"}
+    (directory / ".shardfold.kept").unlink()
 
     # Only the record says that a file is not the site's own, and it can name nothing outside the directory.
     record = json.loads((directory / ".shardfold.files").read_text())
@@ -222,12 +225,9 @@ def test_archive_restores_the_files_in_another_cluster(create_cluster, paths, st
     assert store.read_object(f"{tmp_path.name}.files.safetensors") is None
 
 
-@pytest.mark.skipif(
-    "SHARDFOLD_PREVIOUS_BINARY" not in os.environ, reason="SHARDFOLD_PREVIOUS_BINARY is not set"
-)
 def test_previous_release_reads_the_tensors_and_cannot_remove_the_files(cluster, paths, tmp_path):
     def run_previous(*arguments):
-        binary = Path(os.environ["SHARDFOLD_PREVIOUS_BINARY"])
+        binary = get_release_binary("0.6.0")
         return Process([binary, *arguments, "--profile", cluster.get_profile(), "--json"], {}).wait_for_exit()
 
     output_path = tmp_path / "output.safetensors"

@@ -18,6 +18,7 @@ class Receipt(TypedDict):
     update_bytes: int
     bytes_sent: int
     has_optimizer_state: bool
+    omitted_files: list[str]
     wire_bytes: int
 
 

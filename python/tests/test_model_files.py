@@ -61,6 +61,46 @@ def test_tokenizer_and_model_load_and_an_edited_file_is_kept(tmp_path, caplog):
         assert client.describe_model()["files"] == []
 
 
+def test_named_templates_and_a_second_tokenizer_load_after_a_fetch(tmp_path, caplog):
+    def build_tokenizer(words):
+        vocabulary = tokenizers.models.WordLevel({word: index for index, word in enumerate(words)}, "?")
+        return transformers.PreTrainedTokenizerFast(tokenizer_object=tokenizers.Tokenizer(vocabulary))
+
+    initial, output, tokenizer = tmp_path / "initial", tmp_path / "output", build_tokenizer("?ab")
+    tokenizer.chat_template = {"default": "a", "tool_use": "b"}
+    for saved in (build_transformer(), tokenizer):
+        saved.save_pretrained(initial)
+    build_tokenizer("?ba").save_pretrained(initial / "qformer_tokenizer")
+    (initial / "notes.md").touch()
+    with start_cluster(initial) as cluster, caplog.at_level(logging.WARNING, "shardfold"):
+        operator = cluster.connect_operator()
+        assert operator.publish(initial, files=initial)["omitted_files"] == [str(initial / "notes.md")]
+        assert "notes.md" in caplog.text
+        cluster.connect_site(1).fetch(output)
+        assert transformers.AutoTokenizer.from_pretrained(output).chat_template == tokenizer.chat_template
+        second = transformers.AutoTokenizer.from_pretrained(output, subfolder="qformer_tokenizer")
+        assert second.convert_tokens_to_ids(["a", "b"]) == [2, 1]
+
+        for load_saved in (transformers.AutoModelForCausalLM, transformers.AutoTokenizer):
+            load_saved.from_pretrained(output).save_pretrained(tmp_path / "resaved")
+        operator.publish(tmp_path / "resaved")
+        with pytest.raises(shardfold.InvalidInputError, match="keep-files"):
+            operator.publish(torch.ones(3), new_layout=True)
+        operator.publish(torch.ones(3), new_layout=True, keep_files=True)
+
+
+@pytest.mark.parametrize("library", LIBRARIES)
+def test_directory_that_a_library_has_saved_again_keeps_the_files(library, tmp_path):
+    build_model, load_model = LIBRARIES[library]
+    build_model().save_pretrained(tmp_path / "initial")
+    with start_cluster(tmp_path / "initial") as cluster:
+        operator = cluster.connect_operator()
+        operator.publish(tmp_path / "initial", files=tmp_path / "initial")
+        load_model(tmp_path / "initial").save_pretrained(tmp_path / "resaved")
+        operator.publish(tmp_path / "resaved")
+        assert operator.describe_model()["origin"] == 1
+
+
 def publish_on_rank(profile, directory):
     rank = torch.distributed.get_rank()
     (directory / str(rank)).mkdir()

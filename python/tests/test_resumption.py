@@ -1,5 +1,6 @@
 """Trainer, Accelerate and DeepSpeed resume from the round that was fetched into their checkpoint."""
 
+import json
 import os
 
 import accelerate
@@ -36,6 +37,81 @@ def test_trainer_resumes_with_the_fetched_experts(tmp_path, output_name, options
     base.save_pretrained(tmp_path / "site/checkpoint-1")
     fetch_published_model(tmp_path / "base", tmp_path / "site/checkpoint-1" / output_name)
     assert_same_tensors(run_trainer(model, tmp_path / "site", 2), copy_weights(base))
+
+
+def edit_config(directory, **values):
+    path = directory / "config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | values))
+
+
+def save_checkpoint(model, directory, **options):
+    model.save_pretrained(directory, **options)
+    transformers.TrainerState().save_to_json(directory / "trainer_state.json")
+    return directory
+
+
+def test_version_of_a_published_configuration_is_not_that_of_the_site(tmp_path):
+    base, earlier, model = (build_transformer("mixtral", num_local_experts=2) for _ in range(3))
+    base.save_pretrained(published := tmp_path / "base")
+    edit_config(published, transformers_version="4.36.0.dev0")
+    run_trainer(earlier, tmp_path / "site", 1)
+    old_checkpoint = save_checkpoint(earlier, tmp_path / "old")
+    edit_config(old_checkpoint, transformers_version="4.57.0")
+    with start_cluster(published) as cluster:
+        operator, client = cluster.connect_operator(), cluster.connect_site(1)
+        operator.publish(published, files=published)
+        for files in ("overwrite", "update"):
+            client.fetch(tmp_path / "site/checkpoint-1", files=files)
+
+        edit_config(published, transformers_version=transformers.__version__)
+        operator.publish(published, files=published)
+        client.fetch(old_checkpoint, files="overwrite")
+        with pytest.raises(shardfold.InvalidInputError, match="Trainer would resume"):
+            client.fetch(old_checkpoint)
+    assert_same_tensors(run_trainer(model, tmp_path / "site", 2), copy_weights(base))
+
+
+def test_saved_names_of_a_deeply_nested_submodel_are_refused(tmp_path):
+    backbone_config = transformers.DINOv3ViTConfig(
+        hidden_size=32, intermediate_size=32, num_hidden_layers=2, num_attention_heads=2, out_indices=[1, 2]
+    )
+    sizes = dict.fromkeys(["feature_size", "mask_feature_size", "hidden_dim", "dim_feedforward"], 32)
+    config = transformers.Mask2FormerConfig(
+        backbone_config=backbone_config, encoder_layers=1, decoder_layers=2, **sizes
+    )
+    model = transformers.Mask2FormerModel(config)
+    saved = save_checkpoint(model, tmp_path / "saved")
+    with pytest.raises(shardfold.InvalidInputError, match=r"Trainer would resume.*encoder\.layer"):
+        fetch_published_model(saved, saved)
+    live = save_checkpoint(model, tmp_path / "live", save_original_format=False)
+    fetch_published_model(live, live)
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        {"transformers_version": "99.0.0"},
+        {"model_type": "unreleased"},
+        {"vision_config": {"model_type": "unreleased"}},
+    ],
+)
+def test_names_that_cannot_be_checked_are_refused_unless_they_are_declared_live(
+    tmp_path, monkeypatch, values
+):
+    edit_config(save_checkpoint(build_transformer(), tmp_path), **values)
+    monkeypatch.delenv("SHARDFOLD_ASSUME_LIVE_NAMES", raising=False)
+    with pytest.raises(shardfold.InvalidInputError, match="SHARDFOLD_ASSUME_LIVE_NAMES=1"):
+        fetch_published_model(tmp_path, tmp_path)
+    monkeypatch.setenv("SHARDFOLD_ASSUME_LIVE_NAMES", "1")
+    fetch_published_model(tmp_path, tmp_path)
+
+
+def test_names_with_a_prefix_that_the_checkpoint_lacks_are_refused(tmp_path):
+    state = safetensors.torch.load_file(
+        save_checkpoint(build_transformer().model, tmp_path) / "model.safetensors"
+    )
+    with pytest.raises(shardfold.InvalidInputError, match="Trainer would resume"):
+        fetch_published_model({f"model.{name}": tensor for name, tensor in state.items()}, tmp_path)
 
 
 def test_experts_stay_separate_for_the_code_of_a_repository(tmp_path):

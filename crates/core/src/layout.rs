@@ -14,6 +14,13 @@ pub(crate) const DEFAULT_UNSTEPPED_GLOBS: [&str; 4] =
     ["*running_mean", VARIANCE_GLOBS[0], "*moving_mean", VARIANCE_GLOBS[1]];
 pub(crate) const VARIANCE_GLOBS: [&str; 2] = ["*running_var", "*moving_variance"];
 
+/// The metadata entry of an archived result with the `ResultDtype` in which sites got it, unless that is F32.
+pub const RESULT_DTYPE_KEY: &str = "shardfold.result_dtype";
+/// The metadata entry that all objects of an archived round share.
+pub const MANIFEST_KEY: &str = "shardfold.archive";
+/// These describe one archived round. A model has one only if an earlier release took it from an archive.
+pub const ARCHIVE_KEYS: [&str; 2] = [RESULT_DTYPE_KEY, MANIFEST_KEY];
+
 /// What one lane holds in an update.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LaneType {
@@ -92,6 +99,10 @@ pub struct Layout {
 }
 
 impl Layout {
+    pub fn remove_archive_entries(&mut self) {
+        self.metadata.retain(|key, _| !ARCHIVE_KEYS.contains(&key.as_str()));
+    }
+
     pub fn count_bytes(&self) -> u64 {
         self.tensors.iter().map(|tensor| tensor.byte_count).sum()
     }

@@ -1,6 +1,7 @@
 """The calls that only an operator can make."""
 
 import json
+import logging
 import os
 from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Literal, cast
@@ -41,12 +42,14 @@ class Operator(Client):
         model: Update,
         *,
         files: FilePath | Iterable[FilePath] | None = None,
+        keep_files: bool = False,
         new_layout: bool = False,
         freeze: str | Iterable[str] = (),
         copy: str | Iterable[str] = (),
         slices: int | None = None,
         rank_count: int | None = None,
         ignore_metadata: bool = False,
+        no_optimizer_state: bool = False,
         max_rate: Rate | None = None,
         progress: ProgressOption = None,
         group: "ProcessGroup | None" = None,
@@ -59,7 +62,8 @@ class Operator(Client):
         `__metadata__` differs from the model's needs `new_layout`, or `ignore_metadata` to keep the model's.
 
         `files` replaces the files that `fetch` writes into a directory. A directory stands for its
-        `config.json` and its tokenizer, and an empty list removes them.
+        `config.json` and its tokenizer, and an empty list removes them. `keep_files` keeps the model's, although
+        `model` has other shapes or comes with other files. `no_optimizer_state` ignores that of an archive.
         """
         file_paths = [files] if isinstance(files, str | os.PathLike) else files
         change = {
@@ -70,8 +74,10 @@ class Operator(Client):
             "slice_count": slices,
             "rank_count": rank_count,
             "should_ignore_metadata": bool(ignore_metadata),
+            "should_keep_files": bool(keep_files),
+            "should_skip_optimizer_state": bool(no_optimizer_state),
         }
-        return self._upload(
+        receipt = self._upload(
             model,
             group,
             progress,
@@ -80,6 +86,10 @@ class Operator(Client):
             max_rate=format_rate(max_rate),
             until="committed",
         )
+        if omitted_files := receipt["omitted_files"]:
+            message = "Not published: %s. Add those that sites need to files="
+            logging.getLogger("shardfold").warning(message, ", ".join(omitted_files))
+        return receipt
 
     def open_round(
         self,

@@ -12,7 +12,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::geometry::Geometry;
 use shardfold_core::ids::{RoundId, SliceIndex};
-use shardfold_core::layout::Layout;
+use shardfold_core::layout::{Layout, RESULT_DTYPE_KEY};
 use shardfold_core::model::Model;
 use shardfold_core::protocol::archive::ArchiveReply;
 use shardfold_core::protocol::control::{Request, RoundChange};
@@ -29,7 +29,7 @@ use super::state_file::{
 };
 use crate::client::Client;
 use crate::dialer::MAX_DATA_MESSAGE_BYTES;
-use crate::files::{RESULT_DTYPE_KEY, TensorSet};
+use crate::files::TensorSet;
 use crate::parallel::{map_parallel, run_blocking};
 use crate::source::RangeSource;
 

@@ -7,9 +7,10 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::layout::MANIFEST_KEY;
 
 use super::import::{add_skip_advice, parse_entry};
-use crate::files::{MANIFEST_KEY, TensorSet};
+use crate::files::TensorSet;
 use crate::model::open_tensors;
 use crate::source::Update;
 use crate::stored_object::{Sidecar, StoredObject, URL_PREFIX};

@@ -18,7 +18,7 @@ use rand::seq::SliceRandom;
 use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::ids::{NodeName, RoundId, SliceIndex, Version};
-use shardfold_core::layout::Layout;
+use shardfold_core::layout::{Layout, RESULT_DTYPE_KEY};
 use shardfold_core::protocol::archive::{ArchiveChange, ArchiveDestination, ArchivePart, ArchiveReply, SliceExcerpt};
 use shardfold_core::protocol::assignment::{CopyOrder, HeldSum};
 use shardfold_core::protocol::control::{READER_PIN_MS, Request, Response, RoundSelector};
@@ -37,7 +37,6 @@ use self::state_file::combine_digests;
 use crate::client::{Client, expect_response};
 use crate::dialer::MAX_DATA_MESSAGE_BYTES;
 use crate::fetch::{RoundResult, get_key};
-use crate::files::RESULT_DTYPE_KEY;
 use crate::stored_object::{ObjectIdentity, StoredObject, build_argument_error, retry_request};
 
 const PARTS_PER_AGGREGATOR: usize = 8;
@@ -94,6 +93,7 @@ impl Content {
         match self {
             Self::Result => {
                 let mut layout = Layout::clone(&result.layout);
+                layout.remove_archive_entries();
                 if result.download.name.kind == SumKind::Unrounded {
                     layout.metadata.insert(RESULT_DTYPE_KEY.into(), ResultDtype::BF16.to_string());
                 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use shardfold_core::digest::Digest;
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::layout::Layout;
+use shardfold_core::layout::{Layout, MANIFEST_KEY};
 use shardfold_core::protocol::view::RoundView;
 
 use super::Content;
@@ -13,7 +13,6 @@ use super::manifest::ArchiveManifest;
 use super::state_file::{LEARNING_RATE_STEP_KEY, build_state_layout, combine_digests};
 use crate::client::Client;
 use crate::fetch::RoundResult;
-use crate::files::MANIFEST_KEY;
 use crate::stored_object::{ObjectIdentity, Sidecar, StoredObject, open_tensors};
 
 /// In the order of their completion.
@@ -85,7 +84,8 @@ impl ArchivePlan {
                 // Release 0.6.0 omits the step count.
                 Some(true) if self.manifest.is_none() && *content == Content::OptimizerState => {
                     let state = open_tensors(&object.to_string()).await?;
-                    if parse_entry(&state, LEARNING_RATE_STEP_KEY, str::parse::<u64>)? != view.learning_rate_step_count {
+                    if parse_entry(&state, LEARNING_RATE_STEP_KEY, str::parse::<u64>)? != view.learning_rate_step_count
+                    {
                         return build_error(object);
                     }
                 }

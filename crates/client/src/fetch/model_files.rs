@@ -11,7 +11,7 @@ use shardfold_core::protocol::control::RoundSelector;
 use super::transfer::{Destination, Transfer};
 use super::{FetchOptions, RoundResult};
 use crate::client::Client;
-use crate::files::{FileContents, FileReport, FileUpdate, build_write_error, lock_output};
+use crate::files::{FileContents, FileReport, FileUpdate, lock_output};
 use crate::parallel::run_blocking;
 use crate::source::RangeSink;
 
@@ -45,8 +45,7 @@ impl Client {
             let (update, path) = (self.prepare_files(result, directory, options).await?, directory.to_owned());
             run_blocking(move || {
                 let _lock = output_lock;
-                let written = std::fs::create_dir_all(&path).and_then(|()| update.write_files(&path));
-                written.map_err(|error| build_write_error(&path, error))
+                update.write_files(&path)
             })
             .await
         };
@@ -55,7 +54,7 @@ impl Client {
         outcome
     }
 
-    /// Downloads the files unless `directory` needs none of them.
+    /// Downloads the files unless `directory` needs none of them. Fails if it would keep one of another model.
     pub(super) async fn prepare_files(
         &self,
         result: &RoundResult,
@@ -63,7 +62,12 @@ impl Client {
         options: &FetchOptions,
     ) -> Result<FileUpdate> {
         let (update, path) = (FileUpdate::new(result.model.files.clone(), options.file_mode)?, directory.to_owned());
-        let (is_needed, mut update) = run_blocking(move || Ok((update.needs_contents(&path), update))).await?;
+        let layout = result.layout.clone();
+        let inspect_directory = move || {
+            update.check_directory(&path, &layout)?;
+            Ok((update.needs_contents(&path), update))
+        };
+        let (is_needed, mut update) = run_blocking(inspect_directory).await?;
         if is_needed {
             let advice = "pass --files skip to fetch only the tensors";
             let add_advice = |error: Error| Error::new(error.code, format!("{error}; {advice}"));

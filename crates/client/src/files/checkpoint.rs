@@ -5,7 +5,7 @@
 
 mod later_saves;
 mod resumption;
-mod tensor_names;
+mod saved_names;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
@@ -24,13 +24,14 @@ const PEFT_STEM: &str = "adapter_model";
 const DIFFUSERS_STEM: &str = "diffusion_pytorch_model";
 /// Stands for the stems of the files that `torch.distributed.checkpoint` writes, one set for each rank.
 const RANK_FILES_STEM: &str = "shard-*-model";
+const SHARD_DIGIT_COUNT: usize = 5;
 const PRECISION_VARIANTS: [&str; 3] = ["fp16", "bf16", "fp32"];
 const PEFT_CONFIG_NAME: &str = "adapter_config.json";
 const PEFT_TENSOR_PREFIX: &str = "base_model.model.";
 /// Some adapters also have tensors that belong to no layer of the model.
 const PEFT_TUNER_PREFIX: &str = "base_model.";
-/// Every prompt-learning adapter has this tensor.
-const PEFT_PROMPT_NAME: &str = "prompt_embeddings";
+/// The tensors of prompt learning and of UniLoRA, whose adapters have none with `PEFT_TENSOR_PREFIX`.
+const PEFT_TENSOR_NAMES: [&str; 2] = ["prompt_embeddings", "base_model.unilora_theta_d"];
 const UNREADABLE_ADVICE: &str = "fetch must know which tensors it replaces, so make that file readable, or delete it";
 
 pub(super) enum InputFiles {
@@ -123,8 +124,10 @@ impl CheckpointDirectory {
         Ok(directory)
     }
 
-    pub fn replace_config(self, bytes: Option<&[u8]>) -> Self {
-        Self { incoming_config: bytes.map(|bytes| parse_config(&String::from_utf8_lossy(bytes))), ..self }
+    /// Counts the configurations that a fetch is about to write.
+    pub fn add_incoming_files(mut self, config: Option<&[u8]>, has_adapter_config: bool) -> Self {
+        self.file_names.extend(has_adapter_config.then(|| PEFT_CONFIG_NAME.into()));
+        Self { incoming_config: config.map(|bytes| parse_config(&String::from_utf8_lossy(bytes))), ..self }
     }
 
     fn load_config(&self) -> serde_json::Value {
@@ -422,12 +425,22 @@ impl CheckpointDirectory {
     }
 }
 
+/// Returns `path` if it is a directory, or its directory if a library would load `path` from that.
+pub(crate) fn find_checkpoint_directory(path: &Path) -> Option<PathBuf> {
+    if path.is_dir() {
+        return Some(path.into());
+    }
+    let name = path.file_name().filter(|_| path.is_file())?.to_str()?;
+    let stem = parse_index_name(name).or_else(|| name.strip_suffix(".safetensors").map(String::from))?;
+    Checkpoint { stem, ..Checkpoint::default() }.has_library_stem().then(|| path.with_file_name(""))
+}
+
 /// Returns null without a valid `config.json` in `directory`.
 pub(super) fn read_config(directory: &Path) -> serde_json::Value {
     parse_config(&std::fs::read_to_string(directory.join("config.json")).unwrap_or_default())
 }
 
-fn parse_config(text: &str) -> serde_json::Value {
+pub(super) fn parse_config(text: &str) -> serde_json::Value {
     // Python writes these words for floats that are not finite.
     let parse_python_json = |_| serde_json::from_str(&text.replace("Infinity", "0").replace("NaN", "0"));
     serde_json::from_str(text).or_else(parse_python_json).unwrap_or_default()
@@ -442,7 +455,7 @@ pub(super) fn read_replaced_names(path: &Path) -> Result<Option<Vec<String>>> {
 
 fn is_adapter<'a>(tensor_names: impl IntoIterator<Item = &'a String>) -> bool {
     let names: Vec<_> = tensor_names.into_iter().collect();
-    names.iter().any(|name| *name == PEFT_PROMPT_NAME)
+    names.iter().any(|name| PEFT_TENSOR_NAMES.contains(&name.as_str()))
         || names.iter().all(|name| name.starts_with(PEFT_TUNER_PREFIX))
             && names.iter().any(|name| name.starts_with(PEFT_TENSOR_PREFIX))
 }
@@ -506,9 +519,11 @@ pub(super) fn format_shard_name(stem: &str, index: usize, count: usize) -> Strin
     format!("{stem}-{:05}-of-{count:05}.safetensors", index + 1)
 }
 
-/// Returns the stem of `STEM-N-of-N.safetensors`.
+/// Returns the stem of `STEM-NNNNN-of-NNNNN.safetensors`. With fewer digits, the libraries take it for a user's own file.
 fn parse_shard_name(name: &str) -> Option<&str> {
-    strip_shard_number(name.strip_suffix(".safetensors")?)
+    let name = name.strip_suffix(".safetensors")?;
+    let stem = strip_shard_number(name)?;
+    name[stem.len() + 1..].split("-of-").all(|number| number.len() >= SHARD_DIGIT_COUNT).then_some(stem)
 }
 
 fn strip_shard_number(name: &str) -> Option<&str> {

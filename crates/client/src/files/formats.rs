@@ -218,7 +218,7 @@ pub fn build_raw_header(prefix: &[u8], file_bytes: u64) -> ParseResult<Header> {
 }
 
 /// Each signature fixes about 32 bits or more, so that real values do not match it by chance.
-fn identify_container(prefix: &[u8], file_bytes: u64) -> Option<&'static str> {
+pub(super) fn identify_container(prefix: &[u8], file_bytes: u64) -> Option<&'static str> {
     const SIGNATURES: [(&[u8], &str); 10] = [
         (b"\x93NUMPY", "a NumPy file, whose name must end in .npy"),
         (b"PK\x03\x04", "a zip file, such as numpy.savez (.npz) and torch.save write"),

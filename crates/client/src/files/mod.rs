@@ -30,8 +30,9 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
 
 pub(crate) use self::binding::iterate_tied_names;
+pub(crate) use self::checkpoint::find_checkpoint_directory;
 pub(crate) use self::experts::find_stored_parts;
-pub(crate) use self::model_files::{FileContents, FileUpdate};
+pub(crate) use self::model_files::{CONFIG_NAMES, CheckpointFiles, FileContents, FileSelection, FileUpdate};
 pub use self::model_files::{FileMode, FileReport};
 pub(crate) use self::output::is_directory_output;
 pub(crate) use self::output_locks::lock_output;
@@ -43,12 +44,6 @@ pub use self::tensor_set::TensorSet;
 /// The name of the one tensor of a `.npy` or `.f32` vector.
 pub const FLAT_TENSOR_NAME: &str = "vector";
 
-/// The metadata entry of an archived result with the `ResultDtype` in which sites got it, unless that is F32. It describes
-/// one round, so it is no part of a model.
-pub(crate) const RESULT_DTYPE_KEY: &str = "shardfold.result_dtype";
-/// The metadata entry that all objects of an archived round share. It is no part of a model either.
-pub(crate) const MANIFEST_KEY: &str = "shardfold.archive";
-
 /// Reads the layout of the model at `path`. Tensors whose names match one of `copy_globs` are copied, not averaged.
 /// The rank files of `torch.distributed.checkpoint` need `rank_count`.
 pub fn read_model(path: &Path, copy_globs: &[String], rank_count: Option<u32>) -> Result<Layout> {
@@ -57,16 +52,18 @@ pub fn read_model(path: &Path, copy_globs: &[String], rank_count: Option<u32>) -
     tensors.build_layout(copy_globs)
 }
 
-/// Fails if `path` is a directory whose latest weights may be in a file that `TensorSet::open` does not read.
+/// Fails if `path` is a directory whose latest weights may be in a file that `TensorSet::open` does not read, or whose
+/// shards are of two saves.
 pub(crate) fn check_latest_save(path: &Path) -> Result<()> {
-    checkpoint::CheckpointDirectory::scan(path)?.check_later_saves()
+    let directory = checkpoint::CheckpointDirectory::scan(path)?;
+    directory.check_shard_times().and_then(|()| directory.check_later_saves())
 }
 
 /// Returns whether a fetch must replace the output `path` even if it has the result's values, to delete shards that are
 /// not loaded, or to fuse the experts of `layout`.
 pub(crate) fn needs_replacement(path: &Path, layout: &Layout) -> bool {
     checkpoint::CheckpointDirectory::scan(path).is_ok_and(|directory| directory.has_ignored_shards())
-        || checkpoint::select_fused_layout(path, layout) != Ok(None)
+        || checkpoint::select_fused_layout(path, layout, None) != Ok(None)
 }
 
 pub(crate) fn is_flat_file(path: &Path) -> bool {

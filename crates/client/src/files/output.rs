@@ -6,7 +6,7 @@ use std::path::Path;
 
 use shardfold_core::error::Result;
 use shardfold_core::ids::RoundId;
-use shardfold_core::layout::{Layout, TensorSpec};
+use shardfold_core::layout::{ARCHIVE_KEYS, Layout, TensorSpec};
 
 use super::build_file_error;
 use super::checkpoint::{
@@ -15,6 +15,7 @@ use super::checkpoint::{
 use super::experts::split_extents;
 use super::extents::{ExtentMap, Location};
 use super::formats::{self, ParseResult};
+use super::model_files::{CONFIG_NAMES, FileUpdate};
 use super::tensor_set::get_extension;
 
 /// A shard exceeds this only if it is one tensor.
@@ -49,12 +50,13 @@ pub(crate) fn is_directory_output(path: &Path) -> bool {
 
 impl OutputPlan {
     /// Chooses the format by the extension of `path`, and the file names in a directory by what it holds.
-    /// `incoming_config` is about to become its `config.json`.
-    pub fn new(path: &Path, layout: &Layout, round: RoundId, incoming_config: Option<&[u8]>) -> Result<Self> {
+    /// The configurations in `model_files` count as its own.
+    pub fn new(path: &Path, layout: &Layout, round: RoundId, model_files: &FileUpdate) -> Result<Self> {
+        let [incoming_config, adapter_config] = CONFIG_NAMES.map(|name| model_files.find_incoming_bytes(path, name));
         let mut plan = Self::default();
         let extension = get_extension(path);
         let (has_trailing_slash, is_file_name) = (has_trailing_slash(path), !is_directory_output(path));
-        let fused_layout = select_fused_layout(path, layout)?;
+        let fused_layout = select_fused_layout(path, layout, incoming_config)?;
         let written = fused_layout.as_ref().unwrap_or(layout);
         let planned = if path.as_os_str() == "-" {
             Err("cannot write to standard output, because slices arrive in any order; name a file".into())
@@ -73,8 +75,9 @@ impl OutputPlan {
         } else if path.exists() && !path.is_dir() {
             Err("it is not a directory, and its name does not end in .safetensors, .npy or .f32".into())
         } else {
-            let (stem, names) =
-                CheckpointDirectory::scan(path)?.replace_config(incoming_config).select_output(layout)?;
+            let (stem, names) = CheckpointDirectory::scan(path)?
+                .add_incoming_files(incoming_config, adapter_config.is_some())
+                .select_output(layout)?;
             plan.checkpoint_stem = Some(stem.clone());
             match names {
                 OutputNames::Single(name) => plan.add_safetensors(name, &written.tensors, written),
@@ -97,7 +100,9 @@ impl OutputPlan {
         let mut order: Vec<usize> = (0..tensors.len()).collect();
         order.sort_by_key(|&index| Reverse(bit_sizes[index]));
         let ordered: Vec<_> = order.iter().map(|&index| &tensors[index]).collect();
-        let header = formats::encode_safetensors_header(&ordered, &layout.metadata)?;
+        let mut metadata = layout.metadata.clone();
+        metadata.retain(|key, _| !ARCHIVE_KEYS.contains(&key.as_str()));
+        let header = formats::encode_safetensors_header(&ordered, &metadata)?;
         let start = Location { storage_index: self.files.len(), offset: header.len() as u64 };
         let byte_count = self.extents.append_reordered(tensors, &order, start);
         self.files.push(PlannedFile { name, header, byte_count });

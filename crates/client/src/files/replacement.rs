@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 
-use shardfold_core::error::Result;
+use shardfold_core::error::{Error, Result};
 use shardfold_core::layout::Layout;
 
 use super::binding::is_unsaved_buffer;
@@ -79,7 +79,12 @@ fn check_skipped_tensors(path: &Path, layout: &Layout, skipped: &Layout) -> Resu
     let mut replaced_names = if path.is_dir() {
         directory.list_replaced_tensors(layout)?
     } else if is_flat_file(path) {
-        TensorSet::open(path).map_or(Vec::new(), |_| vec![FLAT_TENSOR_NAME.into()])
+        let Ok(vector) = TensorSet::open(path).map(|tensors| tensors.describe_tensors()) else { return Ok(()) };
+        // A vector has no names, so only its length shows that it has more than the result.
+        if count_elements(&vector) > count_elements(layout) {
+            return Err(build_skipping_error(path, "delete the frozen tensors in its longer vector"));
+        }
+        vec![FLAT_TENSOR_NAME.into()]
     } else {
         read_replaced_names(path)?.unwrap_or_default()
     };
@@ -101,9 +106,17 @@ fn check_skipped_tensors(path: &Path, layout: &Layout, skipped: &Layout) -> Resu
             _ => return Ok(()),
         },
     };
+    Err(build_skipping_error(path, &effect))
+}
+
+fn count_elements(layout: &Layout) -> u64 {
+    layout.tensors.iter().map(|tensor| tensor.shape.iter().product::<u64>()).sum()
+}
+
+fn build_skipping_error(path: &Path, effect: &str) -> Error {
     let cause = format!(
         "--skip-frozen would {effect}; name another output, or omit that option, which downloads no frozen tensor that \
          the output has"
     );
-    Err(build_file_error(path, cause))
+    build_file_error(path, cause)
 }

@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::checkpoint::CheckpointDirectory;
 use super::direct::DirectFile;
-use super::model_files::{FileReport, FileUpdate};
+use super::model_files::{FileReport, FileUpdate, SwitchError};
 use super::output::{OutputPlan, PlannedFile};
 use super::permissions::copy_permissions;
 use super::{build_file_error, build_write_error};
@@ -60,9 +60,12 @@ impl StagedOutput {
         content_id: Digest,
         model_files: &FileUpdate,
     ) -> Result<Self> {
-        let plan = OutputPlan::new(path, layout, round, model_files.find_incoming_bytes(path, "config.json"))?;
+        let plan = OutputPlan::new(path, layout, round, model_files)?;
         let mut output = Self::lock_staging_directory(path, plan).map_err(|error| build_write_error(path, error))?;
-        if let Err(error) = output.open_files(round, content_id) {
+        let opening = output.open_files(round, content_id);
+        if let Err(error) =
+            opening.and_then(|()| model_files.stage_files(output.get_file_directory(), &output.locate_staged_files()))
+        {
             output.discard();
             return Err(build_write_error(path, error));
         }
@@ -90,7 +93,7 @@ impl StagedOutput {
 
     /// Fails, without creating anything, if `open` would refuse the name of `path` or cannot write to its directory.
     pub fn check_path(path: &Path, layout: &Layout) -> Result<()> {
-        OutputPlan::new(path, layout, RoundId::default(), None)?;
+        OutputPlan::new(path, layout, RoundId::default(), &FileUpdate::default())?;
         let check_access = || -> io::Result<()> {
             // The empty file name leaves a trailing slash, which only a directory matches.
             let directory = locate_staging_directory(&std::path::absolute(path)?).with_file_name("");
@@ -190,21 +193,43 @@ impl StagedOutput {
         if !self.data_directory.exists() {
             return Err(build_write_error(&self.path, io::Error::other("another fetch has removed its staged files")));
         }
-        let report = self.write_model_files(model_files)?;
-        self.move_into_position().map_err(|error| build_write_error(&self.path, error))?;
+        let report = match &self.plan.checkpoint_stem {
+            Some(stem) if self.path.is_dir() => {
+                let entry_path = self.data_directory.join(&self.plan.files.last().expect("an output has a file").name);
+                let build_error =
+                    |error| SwitchError { error, is_switched: !entry_path.exists() && self.data_directory.exists() };
+                let switch_tensors = || self.replace_checkpoint(stem).map_err(build_error);
+                model_files.commit_files(&self.path, &self.locate_staged_files(), switch_tensors)?
+            }
+            _ => {
+                let report = self.write_model_files(model_files)?;
+                self.move_into_position().map_err(|error| build_write_error(&self.path, error))?;
+                report
+            }
+        };
         self.discard();
         Ok(report)
     }
 
-    /// A new directory gets them with its rename.
+    /// Changes the model's files, and no tensor.
     pub fn write_model_files(&self, model_files: &FileUpdate) -> Result<FileReport> {
-        let directory = if self.path.is_dir() { &self.path } else { &self.data_directory };
-        model_files.write_files(directory).map_err(|error| build_write_error(&self.path, error))
+        model_files.commit_files(self.get_file_directory(), &self.locate_staged_files(), || Ok(()))
+    }
+
+    /// A new directory gets the model's files with its rename.
+    fn get_file_directory(&self) -> &Path {
+        if self.path.is_dir() { &self.path } else { &self.data_directory }
+    }
+
+    /// The next process removes this directory like the data of another.
+    fn locate_staged_files(&self) -> PathBuf {
+        self.data_directory.with_extension("files")
     }
 
     /// Removes the staging directory, unless it holds the data of a later process.
     pub fn discard(&self) {
         let removed = ignore_not_found(fs::remove_dir_all(&self.data_directory))
+            .and_then(|()| ignore_not_found(fs::remove_dir_all(self.locate_staged_files())))
             .and_then(|()| ignore_not_found(fs::remove_file(self.staging_directory.join(PROGRESS_NAME))))
             .and_then(|()| ignore_not_found(fs::remove_dir(&self.staging_directory)));
         if let Err(error) = removed
@@ -221,7 +246,6 @@ impl StagedOutput {
                 copy_permissions(&self.path, &staged_path)?;
                 fs::rename(staged_path, &self.path)?;
             }
-            Some(stem) if self.path.is_dir() => return self.replace_checkpoint(stem),
             Some(_) => {
                 sync_directory(&self.data_directory)?;
                 fs::rename(&self.data_directory, &self.path)?;

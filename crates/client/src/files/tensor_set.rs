@@ -18,7 +18,7 @@ use super::checkpoint::{CheckpointDirectory, InputFiles};
 use super::extents::{InputFile, Location, Storage};
 use super::formats::{self, Header, Index, TensorEntry};
 use super::rank_files::{RankFileName, SHARDING_KEY};
-use super::{MANIFEST_KEY, RESULT_DTYPE_KEY, build_file_error, format_list};
+use super::{build_file_error, format_list};
 use crate::source::MemoryTensor;
 
 pub(super) struct StoredTensor {
@@ -79,10 +79,9 @@ impl TensorSet {
     /// Returns the names, dtypes and shapes, which is enough for the layout ID. It applies no rule on dtypes.
     pub fn describe_tensors(&self) -> Layout {
         let tensors = self.tensors.iter().map(|tensor| tensor.spec.clone()).collect();
-        let mut metadata = self.metadata.clone();
-        metadata.remove(RESULT_DTYPE_KEY);
-        metadata.remove(MANIFEST_KEY);
-        Layout { tensors, metadata }
+        let mut layout = Layout { tensors, metadata: self.metadata.clone() };
+        layout.remove_archive_entries();
+        layout
     }
 
     /// Returns the layout of a cluster for this model. Tensors that match one of `copy_globs` are copied.

@@ -111,6 +111,8 @@ pub struct Receipt {
     pub bytes_sent: u64,
     /// A publish has also committed the optimizer state of an archive.
     pub has_optimizer_state: bool,
+    /// The entries of the directories in `ModelChange::file_paths` that a publish has left out.
+    pub omitted_files: Vec<String>,
 }
 
 impl Client {

@@ -1,12 +1,13 @@
 //! Publishing a file as a round, which can also change the model.
 
+mod file_change;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shardfold_core::error::{Error, ErrorCode, Result};
-use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::geometry::{Geometry, RoundKind, VectorSpec};
 use shardfold_core::ids::RoundId;
 use shardfold_core::layout::{LaneType, Layout, TensorSpec};
@@ -16,13 +17,14 @@ use shardfold_core::protocol::view::{Download, NodeState, NodeStatus};
 use shardfold_core::settings::NodeRole;
 use shardfold_core::update_kind::ResultDtype;
 
+use self::file_change::FileChange;
 use super::metadata::{check_metadata, has_metadata_header};
 use super::prepare::ScanOptions;
 use super::{Receipt, SubmitOptions};
 use crate::archive::{ArchiveImport, open_sidecar};
 use crate::client::Client;
 use crate::fetch::LocalCopy;
-use crate::files::{FileContents, TensorSet, check_latest_save};
+use crate::files::{TensorSet, check_latest_save};
 use crate::model::{bind_published_tensors, build_update_layout, open_tensors};
 use crate::parallel::run_blocking;
 use crate::source::{RangeSource, Update};
@@ -63,30 +65,6 @@ pub struct ModelChange {
     pub should_keep_files: bool,
 }
 
-enum FileChange {
-    Keep,
-    Remove,
-    Replace(FileContents),
-}
-
-impl FileChange {
-    async fn read_files(update: &Update, weights: &TensorSet, change: &ModelChange) -> Result<Self> {
-        let contents = match change.file_paths.clone() {
-            Some(_) if change.should_keep_files => {
-                return Err(Error::new(ErrorCode::InvalidArgument, "files and keep_files exclude each other"));
-            }
-            Some(paths) if paths.is_empty() => return Ok(Self::Remove),
-            Some(paths) => run_blocking(move || FileContents::read_paths(&paths)).await?,
-            None if change.should_keep_files => return Ok(Self::Keep),
-            None => match open_sidecar(update, weights, Sidecar::ModelFiles).await? {
-                Some(tensors) => run_blocking(move || FileContents::read_tensors(tensors)).await?,
-                None => return Ok(Self::Keep),
-            },
-        };
-        Ok(Self::Replace(contents))
-    }
-}
-
 struct Publication {
     source: Arc<dyn RangeSource>,
     kind: RoundKind,
@@ -113,7 +91,7 @@ impl Client {
             let path = path.clone();
             run_blocking(move || check_latest_save(&path)).await?;
         }
-        let mut state = None;
+        let (mut state, mut omitted_files) = (None, Vec::new());
         let (name, current) = self.get_named_model().await?;
         let Publication { source, kind, new_model, result_dtype } = match update {
             Update::Source(source) => {
@@ -125,10 +103,8 @@ impl Client {
                 if !change.should_skip_optimizer_state {
                     state = open_sidecar(&update, &tensors, Sidecar::OptimizerState).await?;
                 }
-                let files = FileChange::read_files(&update, &tensors, &change).await?;
-                if matches!(files, FileChange::Replace(_)) {
-                    self.call(Request::CheckFeatureVersion(FeatureVersion::V7)).await?;
-                }
+                let files;
+                (files, omitted_files) = self.select_file_change(&update, &tensors, &change).await?;
                 self.bind_publication(tensors, change, files, &current).await?
             }
         };
@@ -163,7 +139,8 @@ impl Client {
         {
             tracing::warn!("cannot abort round {round} after its publish failed: {error}");
         }
-        let (receipt, Some(import)) = (result.clone()?, import) else { return result };
+        let receipt = Receipt { omitted_files, ..result? };
+        let Some(import) = import else { return Ok(receipt) };
         Ok(Receipt {
             round: import.commit_round(self, receipt.round).await?,
             has_optimizer_state: import.has_state(),
@@ -238,14 +215,18 @@ impl Client {
             let vector = VectorSpec::new(&model.layout, slice_count, 0, is_output_f32);
             model.vector = Arc::new(VectorSpec { block_lane_count, ..vector });
         }
-        let mut contents = None;
+        let (mut contents, mut file_check) = (None, Ok(()));
         match files {
             FileChange::Keep => {}
+            FileChange::Unspecified(directory) => file_check = self.check_kept_files(directory, current, &model).await,
             FileChange::Remove => model.files = None,
             FileChange::Replace(given) => model.files = Some(contents.insert(given).files.clone()),
         }
         if self.gather_rank_values(model.files.clone()).await?.iter().any(|files| *files != model.files) {
             return Err(Error::new(ErrorCode::InvalidFile, "the ranks have different contents in the given files"));
+        }
+        for outcome in self.gather_rank_values(file_check).await? {
+            outcome?;
         }
         let mut is_new_model = change.slice_count.is_some() || model != *current;
         if !is_new_model && contents.is_some() {
@@ -279,6 +260,9 @@ impl Client {
         }
         let is_changed =
             is_new_model || has_frozen && !self.has_stored_frozen_tensors(&model, kind, source.clone()).await?;
+        if is_changed {
+            Arc::make_mut(&mut model.layout).remove_archive_entries();
+        }
         if is_changed && model.files.is_some() {
             let contents = match contents {
                 Some(contents) => contents,
@@ -287,17 +271,6 @@ impl Client {
             source = contents.append_to(source, model.build_full_geometry(kind).count_input_tensor_bytes());
         }
         Ok(Publication { source, kind, new_model: is_changed.then_some(model), result_dtype })
-    }
-
-    /// A changed model stores its files again.
-    async fn read_current_files(&self, current: &Model) -> Result<FileContents> {
-        let contents = self.read_stored_files(current.origin).await.and_then(|contents| {
-            let contents = contents.filter(|contents| Some(&contents.files) == current.files.as_ref());
-            contents.ok_or_else(|| Error::new(ErrorCode::Conflict, format!("round {} has other files", current.origin)))
-        });
-        contents.map_err(|error| {
-            Error::new(error.code, format!("cannot keep the model's files, so pass --files or --no-files: {error}"))
-        })
     }
 
     /// Returns the manifest of the origin of `model`, unless that is lost or a slice of it is unreadable.
@@ -400,10 +373,30 @@ fn build_layouts(tensors: &TensorSet, change: &ModelChange, previous: &Model) ->
     if layout.count_bytes() == 0 || !frozen_names.is_empty() && frozen.count_bytes() == 0 {
         return Err(Error::new(ErrorCode::InvalidArgument, "--freeze must match some tensor data, but not all of it"));
     }
-    if previous.vector.is_output_f32 && !change.is_new_layout {
-        restore_update_dtypes(layout.tensors.iter_mut().chain(&mut frozen.tensors), &previous_layout);
+    if !change.is_new_layout {
+        if previous.vector.is_output_f32 {
+            restore_update_dtypes(layout.tensors.iter_mut().chain(&mut frozen.tensors), &previous_layout);
+        }
+        check_float_dtypes(layout.tensors.iter().chain(&frozen.tensors), &previous_layout)?;
     }
     Ok((layout, frozen))
+}
+
+/// Fails if one of `tensors` has another floating-point dtype than in `previous`, as a result that is rounded to BF16 does.
+fn check_float_dtypes<'a>(tensors: impl Iterator<Item = &'a TensorSpec>, previous: &Layout) -> Result<()> {
+    let is_float = |tensor: &&TensorSpec| matches!(tensor.dtype.as_str(), "F32" | "BF16" | "F16");
+    let previous: HashMap<_, _> =
+        previous.tensors.iter().filter(is_float).map(|tensor| (&tensor.name, &tensor.dtype)).collect();
+    for TensorSpec { name, dtype, .. } in tensors.filter(is_float) {
+        if let Some(expected) = previous.get(name).filter(|expected| **expected != dtype) {
+            let message = format!(
+                "tensor {name:?} is {dtype}, and the model's is {expected}. To publish a result of --result-dtype bf16, \
+                 fetch it with --dtype f32. To change the model's dtypes, also pass --new-layout"
+            );
+            return Err(Error::new(ErrorCode::LayoutMismatch, message));
+        }
+    }
+    Ok(())
 }
 
 /// A result under `--output-dtype f32` has 16-bit tensors as F32. Gives each the dtype that it has in `previous`.

@@ -118,6 +118,7 @@ pub(super) async fn run_session(
     options.progress.set_phase(Phase::Finished);
     Ok(Receipt {
         has_optimizer_state: false,
+        omitted_files: Vec::new(),
         round,
         is_committed,
         weight: update.offer.weight,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde_bytes::ByteBuf;
 use shardfold_core::error::{Error, ErrorCode};
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::identity::Identity;
 use shardfold_core::leader::Attempt;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
@@ -145,7 +146,7 @@ async fn serve_requests(
                     unrecorded_site = None;
                 }
                 let (caller, socket) = (identity.as_ref(), reader.get_socket());
-                let response = match check_hello(service, caller, &reader) {
+                let response = match check_hello(service, caller, &reader).and(check_import(request, &reader)) {
                     Ok(()) => {
                         service
                             .handle_remote_request(caller, request, attempt, poll_ms, socket, &mut relay_client)
@@ -200,6 +201,16 @@ async fn serve_peer(connection: Connection, service: &Service, mut session: Peer
         let response = Box::pin(session.handle_frame(&service.get_raft_node(), service, &request)).await;
         timeout(RESPONSE_TIMEOUT, writer.send_message(&ByteBuf::from(response))).await??;
     }
+}
+
+/// A client before 0.7.0 would restore an archive without its rounding to BF16 and its learning-rate step count.
+fn check_import(request: &Request, reader: &FrameReader) -> Result<(), Error> {
+    let is_outdated = reader.get_peer_hello().is_some_and(|hello| hello.feature_version < FeatureVersion::V7);
+    if is_outdated && matches!(request, Request::OpenStateImport { .. }) {
+        let message = "publish an archive that has optimizer state with release 0.7.0 or later";
+        return Err(Error::new(ErrorCode::UpgradeRequired, message));
+    }
+    Ok(())
 }
 
 /// Records a node's release, and refuses one that is older than the cluster's feature version.

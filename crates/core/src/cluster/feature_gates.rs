@@ -35,7 +35,9 @@ impl Command {
             {
                 FeatureVersion::V7
             }
-            Self::ChangeModel { model, .. } if model.files.is_some() => FeatureVersion::V7,
+            Self::ChangeModel { model, .. } => {
+                model.files.as_ref().map_or(FeatureVersion::default(), |files| files.get_feature_version())
+            }
             Self::ConfirmRemoval { .. } => FeatureVersion::V5,
             Self::SetContentProof { .. } | Self::RepairModels(_) => FeatureVersion::V6,
             Self::ChangeAccess { change: AccessChange::AddOperator { role, .. }, .. } if !role.is_admin() => {

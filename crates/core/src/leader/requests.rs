@@ -15,6 +15,7 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
 use crate::ids::{RoundId, SiteId, UnixMillis};
+use crate::layout::ARCHIVE_KEYS;
 use crate::metrics::check_metrics;
 use crate::model::Model;
 use crate::protocol::access::AccessChange;
@@ -370,6 +371,12 @@ impl Leader {
                 if state.find_opened_round(request_id).is_none() {
                     if !may_remove_files && model.files.is_none() && state.get_model().files.is_some() {
                         let message = "this change would remove the model's files; publish with release 0.7.0 or later";
+                        return Err(Error::new(ErrorCode::UpgradeRequired, message));
+                    }
+                    if let Some(key) = ARCHIVE_KEYS.iter().find(|&&key| model.layout.metadata.contains_key(key)) {
+                        let message = format!(
+                            "the metadata entry {key:?} describes an archive, not a model; publish with release 0.8.0 or later"
+                        );
                         return Err(Error::new(ErrorCode::UpgradeRequired, message));
                     }
                     let mut changed = state.clone();

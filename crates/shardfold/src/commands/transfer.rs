@@ -102,6 +102,9 @@ pub enum ModelCommand {
         /// Remove the model's files
         #[arg(long, conflicts_with = "files")]
         no_files: bool,
+        /// Keep the model's files, although FILE has other shapes or comes with other files
+        #[arg(long, conflicts_with_all = ["files", "no_files"])]
+        keep_files: bool,
         /// Make the file's tensors the model from this round on; earlier rounds keep theirs
         #[arg(long)]
         new_layout: bool,
@@ -253,6 +256,7 @@ pub async fn run_model_command(command: ModelCommand, context: &Context) -> Comm
             file,
             files,
             no_files,
+            keep_files,
             new_layout,
             freeze,
             copy,
@@ -271,6 +275,7 @@ pub async fn run_model_command(command: ModelCommand, context: &Context) -> Comm
                 should_ignore_metadata: ignore_metadata,
                 should_skip_optimizer_state: no_optimizer_state,
                 file_paths: files.or(no_files.then(Vec::new)),
+                should_keep_files: keep_files,
                 ..Default::default()
             };
             (file, change, transfer)
@@ -283,6 +288,13 @@ pub async fn run_model_command(command: ModelCommand, context: &Context) -> Comm
     let options = SubmitOptions { max_rate: transfer.max_rate, ..Default::default() };
     let upload = client.publish_model(Update::Path(file), change, &options);
     let receipt = transfer.show_progress(context, "bytes_sent", &options.progress, upload).await?;
+    if !receipt.omitted_files.is_empty() {
+        let names = sanitize_text(&receipt.omitted_files.join(", "));
+        let event = json!({"event": "omitted", "omitted_files": receipt.omitted_files});
+        context
+            .output
+            .print_event(&event, format!("warning: not published: {names}. Add those that sites need to --files."));
+    }
     let subject = if receipt.has_optimizer_state { "Model and optimizer state" } else { "Model" };
     print_receipt(&receipt, options.progress.get_wire_bytes(), subject, context)
 }
@@ -293,7 +305,7 @@ fn print_receipt(receipt: &Receipt, wire_bytes: u64, subject: &str, context: &Co
     let value = json!({
         "round": round, "state": state, "weight": weight, "digest": digest,
         "update_bytes": update_bytes, "bytes_sent": bytes_sent, "wire_bytes": wire_bytes,
-        "has_optimizer_state": receipt.has_optimizer_state,
+        "has_optimizer_state": receipt.has_optimizer_state, "omitted_files": receipt.omitted_files,
     });
     let (size, sent) = (format_size(*update_bytes), format_size(wire_bytes));
     let text = format!("{subject} {state} in round {round}: {size}, {sent} sent.");

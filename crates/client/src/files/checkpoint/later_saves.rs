@@ -1,29 +1,52 @@
 //! Refuses a directory in which a save that is later than the checkpoint may have the trained tensors.
 //!
-//! No content can prove that a file is not the trained model, so file names, sizes and modification times decide. The
-//! names of its tensors can only add a small file to those that are refused.
+//! No content can prove that a file is not the trained model, so file names, formats, sizes and modification times
+//! decide.
 
 use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::fs::{DirEntry, Metadata};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use shardfold_core::error::Result;
+use shardfold_core::model_files::check_file_name;
 
-use super::tensor_names::LeafNames;
-use super::{Checkpoint, CheckpointDirectory, DIFFUSERS_STEM, PEFT_STEM, RANK_FILES_STEM, TRANSFORMERS_STEM};
+use super::{Checkpoint, CheckpointDirectory, RANK_FILES_STEM};
 use crate::files::build_file_error;
-use crate::files::tensor_set::{get_extension, read_tensor_entries};
+use crate::files::formats::{SIGNATURE_BYTES, identify_container};
+use crate::files::tensor_set::{get_extension, open_regular_file};
 
 /// Newer files are comparable if the checkpoint has at most this many times their total size. A 4-bit save of F32 has 8.
 const MAX_SIZE_RATIO: u64 = 10;
 /// Keeps a data set or a link to a shared file system from delaying the offer.
 const MAX_ENTRY_COUNT: usize = 100_000;
-/// A file with one of these stems and one of `WEIGHTS_EXTENSIONS` is a library's save at any size.
-const WEIGHTS_STEMS: [&str; 4] = ["pytorch_model", TRANSFORMERS_STEM, PEFT_STEM, DIFFUSERS_STEM];
-const WEIGHTS_EXTENSIONS: [&str; 4] = ["safetensors", "bin", "pt", "pth"];
+/// Such a file counts at any size, because it may be a save in progress, an adapter, or the only trained layer.
+const TENSOR_EXTENSIONS: [&str; 19] = [
+    "safetensors",
+    "bin",
+    "pt",
+    "pth",
+    "pt2",
+    "ckpt",
+    "distcp",
+    "pkl",
+    "pickle",
+    "joblib",
+    "npy",
+    "npz",
+    "f32",
+    "h5",
+    "keras",
+    "msgpack",
+    "onnx",
+    "gguf",
+    "pdparams",
+];
+/// A small file that is compressed like this is usually a log or a copy of the code.
+const COMPRESSION_EXTENSIONS: [&str; 3] = ["gz", "tgz", "zst"];
+const PICKLE_OPCODE: u8 = 0x80;
 /// Trainer and Accelerate save these after the model, some with the number of a rank or an object.
 const TRAINING_STATE_STEMS: [&str; 9] = [
     "optimizer",
@@ -37,9 +60,9 @@ const TRAINING_STATE_STEMS: [&str; 9] = [
     "training_args",
 ];
 /// Configurations, tokenizers, code, logs and samples.
-const NON_TENSOR_EXTENSIONS: [&str; 29] = [
+const NON_TENSOR_EXTENSIONS: [&str; 30] = [
     "json", "jsonl", "yaml", "yml", "toml", "jinja", "tiktoken", "md", "txt", "py", "pyc", "ipynb", "sh", "log", "out",
-    "err", "wandb", "csv", "tsv", "parquet", "arrow", "html", "pdf", "png", "jpg", "jpeg", "gif", "wav", "mp4",
+    "err", "wandb", "csv", "tsv", "xlsx", "parquet", "arrow", "html", "pdf", "png", "jpg", "jpeg", "gif", "wav", "mp4",
 ];
 /// TensorBoard's logs, and SentencePiece's vocabularies.
 const NON_TENSOR_PREFIXES: [&str; 4] = ["events.out.tfevents.", "tokenizer.model", "spiece.model", "sentencepiece."];
@@ -52,8 +75,6 @@ struct Search<'a> {
     checkpoint_bytes: u64,
     newer_bytes: u64,
     largest_newer_file: (u64, PathBuf),
-    /// The newer files, while their total size is not comparable.
-    small_paths: Vec<PathBuf>,
     entry_count: usize,
     unvisited_directories: VecDeque<PathBuf>,
     visited_inodes: HashSet<(u64, u64)>,
@@ -74,7 +95,6 @@ impl CheckpointDirectory {
             checkpoint_bytes: statuses.iter().map(Metadata::len).sum(),
             newer_bytes: 0,
             largest_newer_file: Default::default(),
-            small_paths: Vec::new(),
             entry_count: 0,
             unvisited_directories: VecDeque::from([self.path.clone()]),
             visited_inodes: HashSet::new(),
@@ -82,7 +102,30 @@ impl CheckpointDirectory {
         while let Some(directory) = search.unvisited_directories.pop_front() {
             search.check_directory(&directory)?;
         }
-        search.check_small_files(&paths)
+        Ok(())
+    }
+
+    /// Fails if only some of the shards were saved after their index. The libraries and `fetch` write the index last.
+    pub fn check_shard_times(&self) -> Result<()> {
+        let Ok(checkpoint) = self.select_checkpoint() else { return Ok(()) };
+        let Some(index_path) = checkpoint.get_current_index().map(|name| self.path.join(name)) else { return Ok(()) };
+        let Ok(indexed_at) = index_path.metadata().and_then(|status| status.modified()) else { return Ok(()) };
+        let names: BTreeSet<_> = checkpoint.weight_map.values().collect();
+        let is_later = |name: &&String| {
+            let path = self.path.join(name);
+            path.metadata().ok().map(|status| is_saved_after(&self.path, &path, &status, indexed_at))
+        };
+        let [Some(later_name), Some(earlier_name)] =
+            [true, false].map(|expected| names.iter().copied().find(|name| is_later(name) == Some(expected)))
+        else {
+            return Ok(());
+        };
+        let cause = format!(
+            "{later_name} is newer than its index and {earlier_name} is not, as in a save that is unfinished or was \
+             interrupted; save again. If all shards are of one save, as after a copy, name {} instead of the directory",
+            index_path.display()
+        );
+        Err(build_file_error(&self.path, cause))
     }
 
     /// A shard that the index does not list belongs to another save.
@@ -130,15 +173,17 @@ impl Search<'_> {
     }
 
     fn check_file(&mut self, path: PathBuf, status: &Metadata) -> Result<()> {
-        let is_save = |modified_at| modified_at > self.saved_at && Some(modified_at) > self.read_download_time(&path);
-        if !status.modified().is_ok_and(is_save) {
+        if !is_saved_after(self.root, &path, status, self.saved_at) {
             return Ok(());
         }
-        if has_weights_name(&path) {
+        if has_tensor_format(&path, status) {
             return self.refuse_newer_file(&path);
         }
+        // A name that can be published with a model is that of a tokenizer or a configuration.
+        if check_file_name(&path.file_name().unwrap_or_default().to_string_lossy()).is_ok() {
+            return Ok(());
+        }
         self.newer_bytes += status.len();
-        self.small_paths.push(path.clone());
         if status.len() > self.largest_newer_file.0 {
             self.largest_newer_file = (status.len(), path);
         }
@@ -146,30 +191,6 @@ impl Search<'_> {
             return self.refuse_newer_file(&self.largest_newer_file.1);
         }
         Ok(())
-    }
-
-    /// Fails if a small file names a tensor like one of the checkpoint's, as a save of its head does.
-    fn check_small_files(&self, checkpoint_paths: &[PathBuf]) -> Result<()> {
-        if self.small_paths.is_empty() {
-            return Ok(());
-        }
-        let entries = checkpoint_paths.iter().filter_map(|path| read_tensor_entries(path).ok().flatten()).flatten();
-        let names = LeafNames::new(entries.map(|entry| entry.name));
-        let may_have_names =
-            |path: &&PathBuf| names.are_in_file(path).unwrap_or_else(|error| error.kind() != io::ErrorKind::NotFound);
-        self.small_paths.iter().find(may_have_names).map_or(Ok(()), |path| self.refuse_newer_file(path))
-    }
-
-    /// The files of one download from the Hugging Face Hub finish in any order. Its cache then links each to `blobs`, and
-    /// its `local_dir` gets a record whose third line is the time.
-    fn read_download_time(&self, path: &Path) -> Option<SystemTime> {
-        if path.read_link().is_ok_and(|target| target.parent().is_some_and(|parent| parent.ends_with("../blobs"))) {
-            return path.symlink_metadata().and_then(|status| status.modified()).ok();
-        }
-        let relative_path = path.strip_prefix(self.root).ok()?.display();
-        let record_path = self.root.join(format!(".cache/huggingface/download/{relative_path}.metadata"));
-        let seconds = std::fs::read_to_string(record_path).ok()?.lines().nth(2)?.parse().ok()?;
-        SystemTime::UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(seconds).ok()?)
     }
 
     fn check_unreadable_directory(&self, path: &Path, error: io::Error) -> Result<()> {
@@ -196,6 +217,23 @@ impl Search<'_> {
     }
 }
 
+/// Returns whether `path`, which is below `root`, was written after `time`, and not by a download.
+fn is_saved_after(root: &Path, path: &Path, status: &Metadata, time: SystemTime) -> bool {
+    status.modified().is_ok_and(|modified_at| modified_at > time && Some(modified_at) > read_download_time(root, path))
+}
+
+/// The files of one download from the Hugging Face Hub finish in any order. Its cache then links each to `blobs`, and its
+/// `local_dir` gets a record whose third line is the time.
+fn read_download_time(root: &Path, path: &Path) -> Option<SystemTime> {
+    if path.read_link().is_ok_and(|target| target.parent().is_some_and(|parent| parent.ends_with("../blobs"))) {
+        return path.symlink_metadata().and_then(|status| status.modified()).ok();
+    }
+    let relative_path = path.strip_prefix(root).ok()?.display();
+    let record_path = root.join(format!(".cache/huggingface/download/{relative_path}.metadata"));
+    let seconds = std::fs::read_to_string(record_path).ok()?.lines().nth(2)?.parse().ok()?;
+    SystemTime::UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(seconds).ok()?)
+}
+
 /// Returns the file name up to its first dot.
 fn get_base_name(path: &Path) -> String {
     path.file_name().unwrap_or_default().to_string_lossy().split('.').next().unwrap_or_default().into()
@@ -211,9 +249,14 @@ fn may_have_weights(path: &Path) -> bool {
         && !NON_TENSOR_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
 }
 
-/// Such a file counts at any size, because it may be a save in progress, or an adapter below a whole model.
-fn has_weights_name(path: &Path) -> bool {
+/// Returns whether the extension or the signature of `path` is that of a format for tensors. An unreadable file may have one.
+fn has_tensor_format(path: &Path, status: &Metadata) -> bool {
     let extension = get_extension(path);
-    extension == "distcp"
-        || WEIGHTS_STEMS.contains(&get_base_name(path).as_str()) && WEIGHTS_EXTENSIONS.contains(&extension.as_str())
+    let has_signature = || -> io::Result<bool> {
+        let (Some(file), mut prefix) = (open_regular_file(path)?, Vec::new()) else { return Ok(false) };
+        file.take(SIGNATURE_BYTES).read_to_end(&mut prefix)?;
+        Ok(identify_container(&prefix, status.len()).is_some() || matches!(prefix[..], [PICKLE_OPCODE, 2..=5, ..]))
+    };
+    TENSOR_EXTENSIONS.contains(&extension.as_str())
+        || !COMPRESSION_EXTENSIONS.contains(&extension.as_str()) && has_signature().unwrap_or(true)
 }

@@ -3,15 +3,19 @@
 //! Trainer, Accelerate and DeepSpeed resume by other rules than `from_pretrained`, and ignore a result without an error.
 
 use std::collections::BTreeSet;
+use std::io::{self, Read};
 use std::path::Path;
 
 use serde_json::Value;
 use shardfold_core::error::Result;
 use shardfold_core::layout::Layout;
 
-use super::{CheckpointDirectory, read_config};
+use super::saved_names::{NameDefect, check_live_names, get_table_version, parse_version};
+use super::{CheckpointDirectory, is_adapter, parse_config, read_config};
 use crate::files::build_file_error;
 use crate::files::experts::{FUSABLE_MODEL_TYPES, find_separate_expert, fuse_experts};
+use crate::files::model_files::is_fetched_file;
+use crate::files::tensor_set::open_regular_file;
 
 const TRAINER_STATE_NAME: &str = "trainer_state.json";
 /// `Accelerator.save_state` writes one such file for each rank.
@@ -21,16 +25,18 @@ const DEEPSPEED_TAG_NAME: &str = "latest";
 /// Accelerate saves an FSDP model as a file or a directory with this prefix.
 const FSDP_MODEL_PREFIX: &str = "pytorch_model_fsdp";
 const SINGLE_FILE_NAME: &str = "model.safetensors";
-/// Each line has a `model_type`, and runs of components that its saved names have and its live names do not. The
-/// component `^` precedes each name. A field `+TYPE` is a default submodel, which those runs already cover.
-const SAVED_NAMES: &str = include_str!("saved_names.txt");
-/// Old files of any architecture can have these, and a model saves the names that it was loaded from.
-const LEGACY_PARTS: [&str; 2] = ["LayerNorm.gamma", "LayerNorm.beta"];
+const CONFIG_NAME: &str = "config.json";
+const MAX_TAG_BYTES: u64 = 256;
+/// transformers converts tensors from this release on.
+const FIRST_CONVERTING_VERSION: (u32, u32) = (5, 0);
+/// With the value 1, a checkpoint is not refused only because its names cannot be checked.
+const LIVE_NAMES_VARIABLE: &str = "SHARDFOLD_ASSUME_LIVE_NAMES";
 
 impl CheckpointDirectory {
     /// Fails if DeepSpeed or FSDP would resume from its own copy of the weights.
     pub(super) fn check_engine_state(&self) -> Result<()> {
-        let tag = std::fs::read_to_string(self.path.join(DEEPSPEED_TAG_NAME)).unwrap_or_default();
+        let file = open_regular_file(&self.path.join(DEEPSPEED_TAG_NAME)).ok().flatten();
+        let tag = file.and_then(|file| io::read_to_string(file.take(MAX_TAG_BYTES)).ok()).unwrap_or_default();
         let is_state = |name: &&String| *name == tag.trim() || name.starts_with(FSDP_MODEL_PREFIX);
         let Some(name) = self.file_names.iter().find(is_state) else { return Ok(()) };
         let cause = format!(
@@ -49,83 +55,84 @@ impl CheckpointDirectory {
 
 /// Returns `layout` with fused experts if `output` is a checkpoint of Trainer or its single file, or `None` if `layout` is
 /// written as it is. Trainer resumes without the tensors that `from_pretrained` converts, and only logs a warning.
-pub(in crate::files) fn select_fused_layout(output: &Path, layout: &Layout) -> Result<Option<Layout>> {
+///
+/// `incoming_config` is about to become the directory's `config.json`.
+pub(in crate::files) fn select_fused_layout(
+    output: &Path,
+    layout: &Layout,
+    incoming_config: Option<&[u8]>,
+) -> Result<Option<Layout>> {
     let directory = output.parent().filter(|_| output.ends_with(SINGLE_FILE_NAME)).unwrap_or(output);
-    if !directory.join(TRAINER_STATE_NAME).exists() {
+    // PEFT loads an adapter for Trainer, and converts it.
+    if !directory.join(TRAINER_STATE_NAME).exists() || is_adapter(layout.tensors.iter().map(|tensor| &tensor.name)) {
         return Ok(None);
     }
-    // Tensors are converted from version 5 on, except by a repository's own code.
-    let config = read_config(directory);
-    let version = config["transformers_version"].as_str().unwrap_or_default();
-    let major_version = version.split('.').next().and_then(|text| text.parse::<u32>().ok());
-    if major_version < Some(5) || has_model_code(directory, &config) {
-        return Ok(None);
-    }
-    let model_type = config["model_type"].as_str().unwrap_or_default();
-    let names: Vec<_> = layout.tensors.iter().map(|tensor| tensor.name.as_str()).collect();
-    let converted_name = find_separate_expert(layout)
-        .map(String::as_str)
-        .or_else(|| find_saved_name(&config, &names, 0))
-        .or_else(|| find_unprefixed_name(directory, layout, &names));
-    let Some(name) = converted_name else { return Ok(None) };
-    if FUSABLE_MODEL_TYPES.contains(&model_type)
-        && find_separate_expert(layout).is_some()
-        && let Some(fused) = fuse_experts(layout)
+    let refuse_name = |name: &str| {
+        let cause = format!(
+            "Trainer would resume from it without the tensors that transformers renames or fuses, such as {name:?}; fetch \
+             into another directory and call from_pretrained, or have the operator publish the output of \
+             model.save_pretrained(DIR, save_original_format=False) with --new-layout"
+        );
+        Err(build_file_error(output, cause))
+    };
+    let scanned = CheckpointDirectory::scan(directory);
+    let held = scanned.and_then(|scanned| scanned.list_replaced_tensors(layout)).unwrap_or_default();
+    let held_names: BTreeSet<_> = held.iter().map(String::as_str).collect();
+    let names: BTreeSet<_> = layout.tensors.iter().map(|tensor| tensor.name.as_str()).collect();
+    if let Some(name) = find_unprefixed_name(&held_names, &names).or_else(|| find_unprefixed_name(&names, &held_names))
     {
-        return Ok(Some(fused));
+        return refuse_name(name);
+    }
+    // A published configuration has the operator's version, and not that of the site's Trainer.
+    let mut config = read_config(directory);
+    let version = config["transformers_version"].as_str().and_then(parse_version);
+    let version = version.filter(|_| !is_fetched_file(directory, CONFIG_NAME));
+    if version.is_some_and(|version| version < FIRST_CONVERTING_VERSION) {
+        return Ok(None);
+    }
+    if let Some(bytes) = incoming_config.filter(|_| config.is_null()) {
+        config = parse_config(&String::from_utf8_lossy(bytes));
+    }
+    let (model_type, has_own_code) = (config["model_type"].as_str(), has_model_code(directory, &config));
+    let (mut fused_layout, mut defect) = (None, None);
+    if let Some(name) = find_separate_expert(layout).filter(|_| !has_own_code) {
+        let is_held = |fused: &Layout| {
+            let mut fused_names = fused.tensors.iter().map(|tensor| tensor.name.as_str());
+            fused_names.any(|name| held_names.contains(name) && !names.contains(name))
+        };
+        let is_fusable = model_type.is_none_or(|model_type| FUSABLE_MODEL_TYPES.contains(&model_type));
+        // Without the version, only the checkpoint shows that its Trainer has fused experts.
+        fused_layout = fuse_experts(layout).filter(|fused| is_fusable && (version.is_some() || is_held(fused)));
+        if fused_layout.is_none() && model_type.is_some() {
+            return refuse_name(name);
+        }
+    }
+    if fused_layout.is_none() {
+        defect = check_live_names(&config, &Vec::from_iter(names), has_own_code).err();
+    }
+    let (major, minor) = get_table_version();
+    let uncertainty = match defect {
+        Some(NameDefect::Saved(name)) => return refuse_name(name),
+        Some(NameDefect::Unknown(model_type)) => format!("the names of the model_type {model_type:?}"),
+        None if version > Some((major, minor)) && !has_own_code => format!("transformers after {major}.{minor}"),
+        None => return Ok(fused_layout),
+    };
+    if std::env::var_os(LIVE_NAMES_VARIABLE).is_some_and(|value| value == "1") {
+        return Ok(fused_layout);
     }
     let cause = format!(
-        "Trainer would resume from it without the tensors that transformers renames or fuses, such as {name:?}; fetch \
-         into another directory and call from_pretrained, or have the operator publish the output of \
-         model.save_pretrained(DIR, save_original_format=False) with --new-layout"
+        "Trainer would resume from it without any tensor that transformers renames, and this release does not know \
+         {uncertainty}; fetch into another directory and call from_pretrained, or set {LIVE_NAMES_VARIABLE}=1 if the \
+         cluster's model has the names of model.state_dict()"
     );
     Err(build_file_error(output, cause))
 }
 
-/// Returns the components of `name` that can be the path of a submodel at `depth`, and the rest. A model with a head
-/// keeps its submodels under `model`, for which its configuration has no level.
-fn split_submodel_path(name: &str, depth: usize) -> (Vec<&str>, &str) {
-    let name = name.strip_prefix("model.").filter(|_| depth > 0).unwrap_or(name);
-    let mut path: Vec<_> = name.splitn(depth + 1, '.').collect();
-    let own_name = path.pop().unwrap_or_default();
-    (path, own_name)
-}
-
-/// Returns one of `names` that the files of a model with `config` have, and its state dict does not. That model is
-/// nested in `depth` others.
-fn find_saved_name<'a>(config: &Value, names: &[&'a str], depth: usize) -> Option<&'a str> {
-    let model_type = config["model_type"].as_str()?;
-    let line = SAVED_NAMES.lines().find_map(|line| line.strip_prefix(model_type)?.strip_prefix(' '));
-    let (defaults, parts): (Vec<_>, Vec<_>) =
-        line.unwrap_or_default().split_whitespace().partition(|field| field.starts_with('+'));
-    let parts: Vec<_> = parts.into_iter().chain(LEGACY_PARTS).map(|part| format!(".{part}.")).collect();
-    let is_saved = |name: &&str| {
-        let own_name = format!(".^.{}.", split_submodel_path(name, depth).1);
-        parts.iter().any(|part| own_name.contains(part))
-    };
-    if let Some(name) = names.iter().copied().find(is_saved) {
-        return Some(name);
-    }
-    // A composite model can have other submodels than its default ones.
-    let children: Vec<_> = config.as_object()?.iter().filter(|(_, child)| child["model_type"].is_string()).collect();
-    let is_default = |child: &Value| defaults.iter().any(|field| child["model_type"] == field[1..]);
-    children.iter().filter(|(_, child)| !is_default(child)).find_map(|(key, child)| {
-        // A sibling's live names can resemble this submodel's saved ones. Its attribute starts like its key.
-        let siblings = children.iter().filter(|(other, _)| other != key);
-        let stems: Vec<_> = siblings.map(|(other, _)| other.trim_end_matches("_config")).collect();
-        let is_sibling = |part: &&str| stems.iter().any(|stem| part.starts_with(stem));
-        let is_own = |name: &&str| !split_submodel_path(name, depth + 1).0.iter().any(is_sibling);
-        find_saved_name(child, &names.iter().copied().filter(is_own).collect::<Vec<_>>(), depth + 1)
-    })
-}
-
-/// Returns one of `names` that the checkpoint in `directory` has under a prefix, which all of `names` lack.
-/// `from_pretrained` adds the prefix of the base model, such as `transformer.`.
-fn find_unprefixed_name<'a>(directory: &Path, layout: &Layout, names: &[&'a str]) -> Option<&'a str> {
-    let held = CheckpointDirectory::scan(directory).ok()?.list_replaced_tensors(layout).ok()?;
-    let names: BTreeSet<_> = names.iter().copied().collect();
-    let (prefix, name) = held.iter().find_map(|held_name| {
-        let (prefix, rest) = held_name.split_once('.')?;
+/// Returns one of `names` that `prefixed` has under a prefix, which all of `names` lack. `from_pretrained` adds or removes
+/// the prefix of the base model, such as `transformer.`.
+fn find_unprefixed_name<'a>(prefixed: &BTreeSet<&str>, names: &BTreeSet<&'a str>) -> Option<&'a str> {
+    let (prefix, name) = prefixed.iter().find_map(|prefixed_name| {
+        let (prefix, rest) = prefixed_name.split_once('.')?;
         Some((prefix, *names.get(rest)?))
     })?;
     names.iter().all(|name| name.split('.').next() != Some(prefix)).then_some(name)
