@@ -11,7 +11,7 @@ so a table decides. `scripts/list-saved-names` builds each affected class of tra
 
 **Rejected.** Porting the library's conversions: they are 1,665 rules with lookahead patterns and scopes, and a refusal needs only one witness. Refusing by `model_type` alone would refuse the live names, which are the remedy.
 
-**Limits.** The table has the default configurations of one release. An architecture that a later release renames passes until the table is generated again, as does one that is renamed only in a part that replaces the default.
+**Limits.** The table has the default configurations of one release. Since 0.8.0, a checkpoint of a later release [is refused](N601-legacy-and-nested-names.md) until the table is generated again.
 A site with an earlier 5.x release, which does not yet rename its architecture, is refused too, and fetches into another directory.
 
 **Test.** `test_saved_names_are_not_fetched_into_a_trainer_checkpoint` in python/tests/test_libraries.py, with the real Trainer.

@@ -19,5 +19,8 @@ one object for each command whose credentials cannot delete it.
 **Test.** `test_object_that_appears_during_the_upload_is_not_replaced`, `test_store_without_conditional_writes_needs_overwrite` and
 `test_upload_is_repeated_after_a_conflicting_request` in tests/test_archive_identity.py, and `test_archive_that_loses_a_race_leaves_no_state` in tests/test_archive_state.py.
 
-**Cost and limits.** Three small requests for each command that writes. A store that ignores the header is not detected if it does so only for a completion, or if
-the credentials cannot write the probe. The check before the completion remains for those.
+**Since 0.8.0** the probe completes a multipart upload over an existing object. The simple write had passed a store that ignores the header only for a completion, and
+credentials that could not write the probe had counted as a pass, so both commands still exited 0. Both cases now need `--overwrite`, except on Amazon's S3. The tests are
+`test_store_that_ignores_the_condition_of_a_completion_needs_overwrite` in tests/test_archive_sidecars.py and `test_credentials_that_cannot_test_the_store_need_overwrite`.
+
+**Cost.** Six small requests for each command that writes, and its credentials must permit the probe's key.

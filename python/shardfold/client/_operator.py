@@ -62,8 +62,9 @@ class Operator(Client):
         `__metadata__` differs from the model's needs `new_layout`, or `ignore_metadata` to keep the model's.
 
         `files` replaces the files that `fetch` writes into a directory. A directory stands for its
-        `config.json` and its tokenizer, and an empty list removes them. `keep_files` keeps the model's, although
-        `model` has other shapes or comes with other files. `no_optimizer_state` ignores that of an archive.
+        `config.json` and its tokenizer, and an empty list removes them. `keep_files` keeps the model's,
+        although `model` has other shapes or comes with other files. `no_optimizer_state` ignores an
+        archive's optimizer state.
         """
         file_paths = [files] if isinstance(files, str | os.PathLike) else files
         change = {
