@@ -6,7 +6,7 @@ import os
 import tempfile
 import threading
 import weakref
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -63,8 +63,26 @@ class Buffers(Shards):
 
     def compute_checksum(self) -> int:
         if self.checksum is None:
-            _, self.checksum = _native.run_pass([Job([], [view], view.dtype) for view in self.values()], True)
+            self.checksum = compute_checksum(self.values())
         return self.checksum
+
+    def is_intact(self) -> bool:
+        """Returns False if the file has changed since the computation of `checksum`."""
+        return not self.line or self.checksum is None or self.checksum == compute_checksum(self.values())
+
+
+def compute_checksum(views: Iterable[TensorView]) -> int:
+    return _native.run_pass([Job([], [view], view.dtype) for view in views], True)[1]
+
+
+def check_buffers(copies: Iterable[Buffers], directory: Path | None) -> None:
+    """Runs after a read of `copies`, so that it also covers that read."""
+    if not all(buffers.is_intact() for buffers in copies):
+        message = (
+            f"state_directory {directory}: a copy of the model has changed on the disk since the loop wrote "
+            "it; check that disk, and restart the site"
+        )
+        raise InvalidInputError(message, "invalid_file")
 
 
 def count_bytes(specs: Sequence[TensorSpec]) -> int:

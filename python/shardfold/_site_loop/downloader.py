@@ -6,7 +6,7 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any, NamedTuple
 
 from shardfold._sharding import Shards
-from shardfold._site_loop.buffers import BufferPool
+from shardfold._site_loop.buffers import BufferPool, Buffers
 from shardfold._site_loop.copies import (
     append_copies,
     describe_positions,
@@ -29,6 +29,8 @@ class Base(NamedTuple):
     tensors: Shards
     local_description: ModelDescription
     """Also has the tied copies that are sharded otherwise than their stored tensor."""
+    buffers: Buffers
+    """Those of `tensors` that are not frozen, with their checksum if they are in a file."""
 
 
 class Downloader:
@@ -115,7 +117,8 @@ class Downloader:
         result, local_description = result.add_ties(copies), separate_copies(description, copies)
         model = LocalModel(shards, local_description, self._tied)
         specs = append_copies(json.loads(result.encode_tensor_specs()), copies)
-        buffers = model.allocate_buffers(self._pool, specs, has_frozen, self.may_round_frozen)
+        updated, frozen = model.allocate_buffers(self._pool, specs, has_frozen, self.may_round_frozen)
+        buffers = Shards({**updated, **frozen}, model.parts)
         targets = Shards(buffers, buffers.parts)
         # What a download reads from its target is its reference.
         for name, view in previous.tensors.items() if previous else ():
@@ -134,8 +137,10 @@ class Downloader:
             else:
                 check_tensors()
             client._write_result(result, targets, collective, **self._options)
+        if updated.file:
+            updated.compute_checksum()
         opened_at_ms = client.get_round(result.round)["opened_at_ms"]
-        return Base(result.round, opened_at_ms, description, buffers, local_description)
+        return Base(result.round, opened_at_ms, description, buffers, local_description, updated)
 
     def _may_skip_frozen(self, shards: Shards, description: ModelDescription, frozen_digest: str) -> bool:
         """The site has loaded itself only the frozen tensors with which the loop started."""

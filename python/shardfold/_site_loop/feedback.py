@@ -90,14 +90,14 @@ class ErrorFeedback:
         self._saves.shutdown()
         self._committed = self._offered = self._saving = None
 
-    def add_residual(self, update: PendingUpdate, round: int) -> Shards:
-        """Returns the values to submit to `round`. They are the same after a restart."""
+    def add_residual(self, update: PendingUpdate, round: int) -> tuple[Shards, Buffers]:
+        """Returns the values to submit to `round`, and their buffers. They are the same after a restart."""
         worker, tensors, ranges = self._worker, update.tensors, update.shared_ranges
         if update.header.kind != "deltas":
-            return tensors
+            return tensors, tensors
         view = worker.run_on_first_rank("the lookup of the format", lambda: worker.client.get_round(round))
         if not self._is_enabled:
-            return self._round_shared(tensors, ranges, view)
+            return self._round_shared(tensors, ranges, view), tensors
         if previous := self._find_previous(view, tensors, ranges):
             add_values = partial(self._sum, tensors, ranges, *previous)
             tensors = worker.run_locally("the sum of the residual", add_values)
@@ -106,7 +106,7 @@ class ErrorFeedback:
             self._offered = PendingUpdate(replace(update.header, serial=round), tensors)
             # The update and the previous residual give these values again, so the offer need not wait.
             self._saving = self._saves.submit(self._files.save_update, self._offered) if self._files else None
-        return submitted
+        return submitted, tensors
 
     def _round_shared(self, tensors: Buffers, ranges: Sequence[SharedRange], view: RoundView) -> Shards:
         round_values = partial(round_shared_values, tensors, ranges, view["update_dtype"], self._pool)
@@ -176,8 +176,11 @@ class ErrorFeedback:
         if last_view is None or last_view["update_dtype"] == "f32":
             return None
         if committed and committed.header.serial == last_view["round"]:
-            is_usable = partial(have_equal_sharding, committed.tensors, delta)
-            if all(worker.run_on_all_ranks("the sharding of the residual", is_usable)):
+
+            def is_usable() -> bool:
+                return have_equal_sharding(committed.tensors, delta) and committed.tensors.is_intact()
+
+            if all(worker.run_on_all_ranks("the check of the residual", is_usable)):
                 return committed.tensors, last_view
         for rank_count in sorted(count for round, count in saved if round == last_view["round"]):
             load_values = partial(self._load_values, last_view["round"], rank_count, delta)

@@ -17,7 +17,7 @@ from shardfold._metrics import Metrics, convert_metrics
 from shardfold._progress import ProgressOption
 from shardfold._ranks import Collective
 from shardfold._sharding import Shards, select_shards
-from shardfold._site_loop.buffers import BufferPool, Buffers
+from shardfold._site_loop.buffers import BufferPool, Buffers, check_buffers
 from shardfold._site_loop.checkpoints import Checkpoints
 from shardfold._site_loop.copies import (
     check_tied_copies,
@@ -332,9 +332,14 @@ class SiteLoop:
                     logger.warning("Looking for a result before round %d: %s", round, error)
                     refusals[round] = error
                 self._finish_download()
-            elif self._load_base("weights", []):
+            elif base := self._load_base("weights", []):
                 self._iteration = None
                 self._training_check.end_iteration()
+                self._builder.end_iteration()
+                directory = self._store.directory if self._store else None
+                self._worker.run_on_all_ranks(
+                    "the check of the base", partial(check_buffers, [base.buffers], directory)
+                )
                 return round
 
     def _find_result(self, refusals: Mapping[int, RefusedError]) -> tuple[int, int]:
@@ -788,7 +793,11 @@ class SiteLoop:
             if not any(self._worker.run_on_all_ranks("the load of the model", load_and_detect_changes)):
                 self._worker.run_on_all_ranks("the load of master weights", self._synchronize_masters)
                 self._iteration = kind, parents
-                self._builder.start_iteration(base.tensors, partial(self._list_deltas, parents))
+                self._builder.start_iteration(
+                    base.tensors,
+                    partial(self._list_deltas, parents),
+                    lambda: [base.buffers, *(parent.tensors for parent in parents)],
+                )
                 return base
             logger.warning("Training changed frozen tensors; downloading them again, and keeping a copy")
         except LayoutMismatchError as error:

@@ -109,8 +109,8 @@ class LocalModel:
 
     def allocate_buffers(
         self, pool: BufferPool, result_specs: Sequence[TensorSpec], has_frozen: bool, may_round_frozen: bool
-    ) -> Shards:
-        """Returns a download's target. It has the local names and shapes, so the download checks them."""
+    ) -> tuple[Buffers, Mapping[str, TensorView]]:
+        """Returns a download's updated and frozen targets. It checks their local names and shapes."""
         dtypes = {spec["name"]: spec["dtype"] for spec in result_specs}
         updated_specs: list[TensorSpec] = []
         frozen_specs: list[TensorSpec] = []
@@ -128,7 +128,7 @@ class LocalModel:
                     spec["dtype"] = dtypes.get(stored_name, spec["dtype"])
                 (frozen_specs if stored_name in self.frozen_names else updated_specs).append(spec)
         frozen = pool.allocate_buffers(frozen_specs, self.parts, is_reusable=False) if frozen_specs else {}
-        return Shards({**pool.allocate_buffers(updated_specs, self.parts), **frozen}, self.parts)
+        return pool.allocate_buffers(updated_specs, self.parts), frozen
 
     def has_frozen_tensors(self) -> bool:
         return not self.frozen_names.isdisjoint(self._local_names)

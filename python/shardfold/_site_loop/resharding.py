@@ -69,6 +69,7 @@ class Resharder:
         paths = self._store.list_rank_directories()[worker.rank_count]
         parts = worker.run_locally("the read of an update", partial(self._load_parts, paths, header.serial))
         if self._fill_buffers(parts.values(), header, tensors):
+            tensors.compute_checksum()
             update.tensors = tensors
 
     def adopt_updates(self, restored: list[PendingUpdate], checkpoint_number: int) -> list[PendingUpdate]:

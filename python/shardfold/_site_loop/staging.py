@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from shardfold import _native
 from shardfold._sharding import Shards
-from shardfold._site_loop.buffers import BufferPool, Buffers
+from shardfold._site_loop.buffers import BufferPool, Buffers, check_buffers
 from shardfold._site_loop.model import LocalModel, build_sum_job
 from shardfold._tensors import TensorView
 
@@ -30,11 +30,13 @@ class UpdateBuilder:
         self._staged: StagedUpdate | None = None
         self._allocate: Callable[[], StagedUpdate] | None = None
         self._staging: Future[None] | None = None
+        self._list_copies: Callable[[], list[Buffers]] = list
 
     def end_iteration(self) -> None:
         if self._staging and not self._staging.cancel():
             wait([self._staging])
         self._staged = self._staging = self._allocate = None
+        self._list_copies = list
 
     def close(self) -> None:
         self.end_iteration()
@@ -58,10 +60,21 @@ class UpdateBuilder:
         self._staged = allocate_update()
         return self._staged.start
 
-    def start_iteration(self, base: Shards, list_deltas: Callable[[], Sequence[Shards]]) -> None:
-        """Runs after the load, once the caller holds no view of a delta."""
-        if self._allocate:
-            self._staging = self._saves.submit(partial(self._stage_start, self._allocate, base, list_deltas))
+    def start_iteration(
+        self,
+        base: Shards,
+        list_deltas: Callable[[], Sequence[Shards]],
+        list_copies: Callable[[], list[Buffers]],
+    ) -> None:
+        """Runs after the load, once the caller holds no view of a delta. The load has read `list_copies()`."""
+        allocate, self._list_copies = self._allocate, list_copies
+
+        def prepare_update() -> None:
+            if allocate:
+                self._stage_start(allocate, base, list_deltas)
+            check_buffers(list_copies(), self._pool.directory)
+
+        self._staging = self._saves.submit(prepare_update)
 
     def _stage_start(
         self, allocate: Callable[[], StagedUpdate], base: Shards, list_deltas: Callable[[], Sequence[Shards]]
@@ -82,4 +95,9 @@ class UpdateBuilder:
         if staged is None:
             staged = StagedUpdate(self._pool.allocate_buffers(model.list_update_specs(base), model.parts), {})
         model.write_update(staged.buffers, base, list_deltas(), staged.start, is_delta)
+        if is_delta and any(
+            spec["is_averaged"] and spec["name"] not in staged.start for spec in staged.buffers.specs
+        ):
+            check_buffers(self._list_copies(), self._pool.directory)
+        self._list_copies = list
         return staged.buffers

@@ -8,6 +8,7 @@ from dataclasses import asdict
 from typing import Any
 
 from shardfold._sharding import Shards
+from shardfold._site_loop.buffers import Buffers
 from shardfold._site_loop.feedback import ErrorFeedback
 from shardfold._site_loop.rounds import find_round, has_valid_start, is_awaiting_offer, is_lost, list_bases
 from shardfold._site_loop.updates import DamagedUpdateError, PendingUpdate, UpdateHeader, UpdateStore
@@ -295,11 +296,17 @@ class Uploader:
         )
         return None
 
-    def _submit_update(self, update: PendingUpdate, round: int, reference: Shards | None) -> Receipt:
+    def _submit_update(self, update: PendingUpdate, round: int, reference: Shards | None) -> Receipt | None:
         worker, header = self._worker, update.header
-        tensors = self._feedback.add_residual(update, round)
+        tensors, buffers = self._feedback.add_residual(update, round)
+        copies = [update.tensors] if buffers is update.tensors else [update.tensors, buffers]
 
-        def submit_tensors() -> Receipt:
+        def submit_tensors() -> Receipt | None:
+            """Each call of `submit` takes its digest from the files as they are by then."""
+            if not all(
+                worker.run_on_all_ranks("the check of an update", lambda: all(map(Buffers.is_intact, copies)))
+            ):
+                return None
             return worker.client.submit(
                 tensors,
                 round,
@@ -317,5 +324,11 @@ class Uploader:
         except (RefusedError, AbortedError, InvalidInputError):
             self._feedback.discard_offer()
             raise
+        if receipt is None:
+            self._feedback.discard_offer()
+            logger.warning(
+                "Discarding the update from round %d: its file in state_directory is damaged", header.base
+            )
+            return None
         self._feedback.record_commit()
         return receipt
