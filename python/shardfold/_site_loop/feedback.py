@@ -82,6 +82,8 @@ class ErrorFeedback:
         # What this loop has last committed to a narrow round, and what it is offering to one.
         self._committed: PendingUpdate | None = None
         self._offered: PendingUpdate | None = None
+        self.has_added_residual = False
+        """Whether the last result of `add_residual` differs from its delta."""
         self._saving: Future[None] | None = None
         self._saves = ThreadPoolExecutor(1, "shardfold-residual")
 
@@ -93,6 +95,7 @@ class ErrorFeedback:
     def add_residual(self, update: PendingUpdate, round: int) -> tuple[Shards, Buffers]:
         """Returns the values to submit to `round`, and their buffers. They are the same after a restart."""
         worker, tensors, ranges = self._worker, update.tensors, update.shared_ranges
+        self.has_added_residual = False
         if update.header.kind != "deltas":
             return tensors, tensors
         view = worker.run_on_first_rank("the lookup of the format", lambda: worker.client.get_round(round))
@@ -101,6 +104,7 @@ class ErrorFeedback:
         if previous := self._find_previous(view, tensors, ranges):
             add_values = partial(self._sum, tensors, ranges, *previous)
             tensors = worker.run_locally("the sum of the residual", add_values)
+            self.has_added_residual = tensors is not update.tensors
         submitted = self._round_shared(tensors, ranges, view)
         if view["update_dtype"] != "f32":
             self._offered = PendingUpdate(replace(update.header, serial=round), tensors)
@@ -125,6 +129,12 @@ class ErrorFeedback:
         wait([saving] if saving else [])
         if offered and self._files:
             self._files.delete_update(offered.header.serial)
+
+    def discard_residual(self, round: int) -> None:
+        """The offers to `round` and later ones then have none, also after a restart."""
+        self._committed = None
+        self.delete_earlier_files(round)
+        self._worker.run_on_all_ranks("the deletion of the residual", lambda: None)
 
     def delete_earlier_files(self, round: int) -> None:
         """Deletes the residuals before `round`, and the updates that runs with other rank counts have left.

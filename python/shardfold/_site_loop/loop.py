@@ -37,6 +37,7 @@ from shardfold._site_loop.rounds import (
     find_newest_round,
     find_round,
     forecast_round,
+    has_later_result,
     has_valid_start,
     is_awaiting_offer,
     is_downloadable,
@@ -353,6 +354,9 @@ class SiteLoop:
                 return view["round"], view["opened_at_ms"]
             if refusals:
                 raise refusals[max(refusals)]
+            if self._last_round is not None and newest["round"] > self._last_round:
+                message = f"the cluster keeps no result up to last_round={self._last_round} for this site"
+                raise RefusedError(f"{message}; pass a later last_round, or none", "expired")
         time.sleep(MAX_RETRY_DELAY_SECONDS)
         raise TimeoutError
 
@@ -600,7 +604,15 @@ class SiteLoop:
             return "train", (newest["updates"], round, serials, ended_round, *rules)
         for candidate in bases:
             if is_downloadable(find_round(self._client, candidate)):
-                is_skipped = base is None or candidate <= self._downloaded_round
+                is_skipped = (
+                    base is None
+                    or candidate <= self._downloaded_round
+                    # The download of the latest round waits while the site may not read that.
+                    or (
+                        not self._downloader.has_found_round
+                        and has_later_result(self._client, newest, candidate)
+                    )
+                )
                 return ("download", candidate) if is_skipped and candidate != self._requested_round else None
         if self._uploads:
             return None
@@ -662,6 +674,11 @@ class SiteLoop:
             error.add_note("SiteLoop follows a new layout if its resize= function adapts the model to it.")
             if remedy := describe_adapter_remedy(self.model):
                 error.add_note(remedy)
+            if description["frozen"] and not self._downloader.has_model_changed:
+                error.add_note(
+                    "If the site has frozen tensors in another form, such as quantized, pass skip_frozen=True, "
+                    "and as the model a function that returns only the other tensors."
+                )
             if self._skip_frozen and self._store and self._downloader.has_model_changed:
                 error.add_note(
                     "skip_frozen covers only the first frozen tensors. If the site has the current ones, "
@@ -735,7 +752,7 @@ class SiteLoop:
         model.load_values(values, deltas, start)
         if not self._has_temporary_tensors:
             return model
-        load_state_dict(self._get_source(), tensors)
+        load_state_dict(self._get_source(), tensors, bool(model.frozen_names) and not self._skip_frozen)
         del tensors, model
         return self._match_model(base)
 

@@ -1,7 +1,9 @@
 """Decides from the recent rounds which one an update can enter, and whether a base is recent enough."""
 
 from collections.abc import Container, Iterator, Sequence
-from itertools import takewhile
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import chain, takewhile
 from typing import NamedTuple
 
 from shardfold._site_loop.updates import UpdateHeader
@@ -17,6 +19,8 @@ REPEATABLE_REFUSALS = (
     "update_kind_mismatch",
     "upgrade_required",
 )
+# A search through missed rounds looks up this many at once.
+LOOKUP_COUNT = 32
 
 
 def is_live(view: RoundView) -> bool:
@@ -105,12 +109,16 @@ def list_bases(client: Client, view: RoundView) -> list[int]:
 def find_last_result(
     client: Client, newest_round: int, last_round: int | None, excluded_rounds: Container[int]
 ) -> RoundView | None:
-    """Returns the newest round up to `last_round` that can be downloaded, or else the newest of all."""
-    for round in (min(newest_round, last_round or newest_round), newest_round):
-        for view in iterate_earlier_rounds(client, round + 1):
-            if is_downloadable(view) and view["round"] not in excluded_rounds:
-                return view
-    return None
+    """Returns the newest round up to `last_round` that can be downloaded."""
+    views = iterate_earlier_rounds(client, min(newest_round, last_round or newest_round) + 1)
+    return next(
+        (view for view in views if is_downloadable(view) and view["round"] not in excluded_rounds), None
+    )
+
+
+def has_later_result(client: Client, newest: RoundView, round: int) -> bool:
+    views = chain([newest], iterate_earlier_rounds(client, newest["round"]))
+    return any(map(is_downloadable, takewhile(lambda view: view["round"] > round, views)))
 
 
 def has_valid_start(client: Client, header: UpdateHeader, newest_round: int, bases: list[int]) -> bool:
@@ -133,10 +141,16 @@ def find_last_contribution(client: Client, view: RoundView, min_round: int) -> R
 
     A rollback has its target as its base, and a publish has none.
     """
-    while (view["base"] or 0) >= min_round and (base := find_round(client, view["base"] or 0)):
-        if base["kind"] == "average" and base["accepted"]:
-            return base
-        view = base
+    views: dict[int, RoundView | None] = {}
+    with ThreadPoolExecutor(LOOKUP_COUNT, "shardfold-lookup") as executor:
+        while (round := view["base"] or 0) >= min_round:
+            if round not in views:
+                # A site that has missed no round needs only the first.
+                rounds = range(round, min_round - 1, -1)[: LOOKUP_COUNT if views else 1]
+                views = dict(zip(rounds, executor.map(partial(find_round, client), rounds), strict=True))
+            if (base := views[round]) is None or (base["kind"] == "average" and base["accepted"]):
+                return base
+            view = base
     return None
 
 

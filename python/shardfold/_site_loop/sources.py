@@ -74,6 +74,17 @@ class PeftAdapter:
         peft.set_peft_model_state_dict(self._model, dict(state), self._adapter_name)
 
 
+class SavedTensors:
+    """A model of transformers without the constant tensors that its `save_pretrained` leaves out."""
+
+    def __init__(self, model: Any) -> None:
+        self._model = model
+
+    def __call__(self) -> dict[str, Any]:
+        tensors = list_module_tensors(self._model)
+        return {name: tensors[name] for name in tensors if name not in self._model._keys_to_ignore_on_save}
+
+
 def list_sources(model: Any) -> list[Any]:
     """Returns the objects of which the cluster can store the tensors, from the innermost to `model`."""
     for module_name, class_name, attribute in WRAPPERS:
@@ -81,6 +92,8 @@ def list_sources(model: Any) -> list[Any]:
             return [*list_sources(getattr(model, attribute)), model]
     if is_instance(model, "peft", "PeftModel") and len(model.peft_config) == 1:
         return [PeftAdapter(model, False), PeftAdapter(model, True), model]
+    if is_instance(model, "torch.nn", "Module") and getattr(model, "_keys_to_ignore_on_save", None):
+        return [model, SavedTensors(model)]
     return [model]
 
 
@@ -126,8 +139,9 @@ def find_site_group(model: Any) -> "ProcessGroup | None":
     return torch.distributed.group.WORLD
 
 
-def load_state_dict(source: Any, tensors: Mapping[str, Any]) -> None:
-    with convert_model_errors(
-        "load the model with load_state_dict", "make it accept the result of the model's own state_dict()"
-    ):
+def load_state_dict(source: Any, tensors: Mapping[str, Any], has_frozen: bool) -> None:
+    remedy = "make it accept the result of the model's own state_dict()"
+    if has_frozen:
+        remedy += ", or pass skip_frozen=True if the site has the frozen tensors, such as quantized layers"
+    with convert_model_errors("load the model with load_state_dict", remedy):
         source.load_state_dict(tensors)

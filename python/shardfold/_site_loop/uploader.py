@@ -214,6 +214,17 @@ class Uploader:
             pass
         return False
 
+    def _is_residual_above_limit(self, update: PendingUpdate, round: int) -> bool:
+        """Returns whether `round` has refused an offer that it would accept without the residual."""
+        worker = self._worker
+        return (
+            self._feedback.has_added_residual
+            and worker.run_on_first_rank(
+                "the refusal", lambda: is_awaiting_offer(worker.client.get_round(round))
+            )
+            and not self._exceeds_limit(update)
+        )
+
     def _delete_update(self, header: UpdateHeader) -> None:
         self._headers.pop(header.serial, None)
         if self._store:
@@ -276,6 +287,12 @@ class Uploader:
                         "Offering saved update %d with weight %d: %s", header.serial, max_weight, cause
                     )
                     header.weight = max_weight
+                    continue
+                if error.code == "value_limit" and self._is_residual_above_limit(update, selection):
+                    logger.warning(
+                        "Discarding the residual, with which the update is above a limit: %s", cause
+                    )
+                    self._feedback.discard_residual(selection)
                     continue
                 if error.code == "value_limit":
                     self._record_divergence(header.serial)

@@ -317,7 +317,9 @@ class ShardfoldFedAvg(FedAvg):
             trained_bases.add(view["base"])
             if not is_downloadable(view):
                 continue
-            if EVALUATION_MARK not in view["metrics"] or round in trained_bases:
+            # The metrics of a mean are those of its sites.
+            is_evaluation = view["kind"] != "average" and EVALUATION_MARK in view["metrics"]
+            if not is_evaluation or round in trained_bases:
                 check_result_kind(view)
                 return round
             log(WARNING, "Skipping shardfold round %d: a wrapper has only evaluated its arrays", round)
