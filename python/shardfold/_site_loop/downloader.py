@@ -1,7 +1,7 @@
 """Downloads one round at a time into new buffers, on a background thread."""
 
 import json
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any, NamedTuple
 
@@ -14,7 +14,7 @@ from shardfold._site_loop.copies import (
     separate_copies,
 )
 from shardfold._site_loop.model import LocalModel
-from shardfold._site_loop.worker import Worker
+from shardfold._site_loop.worker import MAX_RETRY_DELAY_SECONDS, Worker
 from shardfold._tensors import check_skipped_memory
 from shardfold.errors import RefusedError
 from shardfold.views import ModelDescription
@@ -38,6 +38,8 @@ class Downloader:
 
     future: "Future[Base]"
     has_found_round: bool
+    round: int | None
+    """That of the last download, once it is known."""
     description: ModelDescription
     """The model of the last download, also if that failed."""
 
@@ -48,6 +50,7 @@ class Downloader:
         tied: Mapping[str, str],
         skip_frozen: bool,
         first_digest: str | None,
+        last_round: int | None,
         options: dict[str, Any],
         on_change: Callable[[], None],
     ) -> None:
@@ -58,8 +61,9 @@ class Downloader:
         self.first_digest = first_digest
         """Identifies the frozen tensors that the site has loaded itself."""
         self.has_model_changed = False
-        self.may_round_frozen = skip_frozen
-        """Whether a frozen tensor of the site may be narrower than the cluster's."""
+        self.rounded_names: Container[str] = ()
+        """An argument of `LocalModel`."""
+        self._last_round = last_round
         self._options = options
         self._on_change = on_change
         self._executor = ThreadPoolExecutor(1, "shardfold-download")
@@ -82,7 +86,7 @@ class Downloader:
     ) -> None:
         """The result has the frozen tensors only if its model is not that of `previous`."""
         results: list[Base] = []
-        self.has_found_round = False
+        self.has_found_round, self.round = False, round
 
         def download_once() -> None:
             try:
@@ -106,7 +110,11 @@ class Downloader:
         client, group = self._worker.client, self._worker.group
         with client._start_collective(shards, group) as collective:
             result = client._find_common_result(collective, round, after, None)
-        self.has_found_round = True
+        if self._last_round is not None and result.round > self._last_round:
+            # The loop needs no such round, and its model can be another. A restore can remove it again.
+            self._worker.cancellation.wait(MAX_RETRY_DELAY_SECONDS)
+            raise TimeoutError
+        self.has_found_round, self.round = True, result.round
         description = self.description = client.describe_model(result.round)
         is_new_model = previous is None or previous.description["origin"] != description["origin"]
         has_frozen = is_new_model and not self._may_skip_frozen(
@@ -115,9 +123,11 @@ class Downloader:
         result = result if has_frozen else result.skip_frozen_tensors()
         copies = self._find_resharded_copies(shards, {**description["tied"], **self._tied})
         result, local_description = result.add_ties(copies), separate_copies(description, copies)
-        model = LocalModel(shards, local_description, self._tied)
+        model = LocalModel(shards, local_description, self._tied, self.rounded_names)
         specs = append_copies(json.loads(result.encode_tensor_specs()), copies)
-        updated, frozen = model.allocate_buffers(self._pool, specs, has_frozen, self.may_round_frozen)
+        updated, frozen = model.allocate_buffers(
+            self._pool, specs, has_frozen, may_round_frozen=self._skip_frozen
+        )
         buffers = Shards({**updated, **frozen}, model.parts)
         targets = Shards(buffers, buffers.parts)
         # What a download reads from its target is its reference.

@@ -28,7 +28,7 @@ from shardfold._site_loop.copies import (
 from shardfold._site_loop.downloader import Base, Downloader
 from shardfold._site_loop.feedback import ErrorFeedback
 from shardfold._site_loop.frozen import FrozenTensors
-from shardfold._site_loop.masters import MasterWeights, select_master_names
+from shardfold._site_loop.masters import MasterWeights, select_master_names, select_untrained_names
 from shardfold._site_loop.model import LocalModel, omit_statistics
 from shardfold._site_loop.resharding import Resharder
 from shardfold._site_loop.rounds import (
@@ -212,7 +212,14 @@ class SiteLoop:
             cleanup.callback(self._builder.close)
             worker = Worker(self._client, self._group, f"{loop_id}/download")
             self._downloader = Downloader(
-                worker, pool, self._tied, self._skip_frozen, self._read_frozen_digest(), options, on_change
+                worker,
+                pool,
+                self._tied,
+                self._skip_frozen,
+                self._read_frozen_digest(),
+                self._last_round,
+                options,
+                on_change,
             )
             cleanup.callback(self._downloader.close)
             for update in self._restore_updates(self._store) if self._store else ():
@@ -491,21 +498,22 @@ class SiteLoop:
         if self._group is None:
             return False
 
-        def select_names() -> tuple[bool, bool]:
-            names = select_master_names(list_source_tensors(self._get_source()), description, self._tied)
+        def select_names() -> bool:
+            tensors = list_source_tensors(self._get_source())
+            names = select_master_names(tensors, description, self._tied)
+            self._downloader.rounded_names = select_untrained_names(tensors) if names else ()
             previous_names, self._masters.names = self._masters.names, names
-            return names != previous_names, bool(names)
+            return names != previous_names
 
-        flags_by_rank = self._worker.run_on_all_ranks("the selection of dtypes", select_names)
-        has_changed, has_masters = map(any, zip(*flags_by_rank, strict=True))
-        self._downloader.may_round_frozen = self._skip_frozen or has_masters
-        return has_changed
+        return any(self._worker.run_on_all_ranks("the selection of dtypes", select_names))
 
     def _select_shards(self) -> Shards:
         return select_shards(list_model_tensors(self._get_source(), self._masters.names))
 
     def _match_model(self, base: Base) -> LocalModel:
-        return LocalModel(self._select_shards(), base.local_description, self._tied)
+        return LocalModel(
+            self._select_shards(), base.local_description, self._tied, self._downloader.rounded_names
+        )
 
     def _open_store(self, cleanup: ExitStack) -> UpdateStore | None:
         stores = []
@@ -704,7 +712,10 @@ class SiteLoop:
                 self._resize_model(error, self._downloader.description)
             return self._reload_model(self._requested_round)
         except RefusedError as error:
-            if error.code not in ("expired", "not_invited"):
+            is_hidden = error.code == "unauthorized" and self._worker.run_on_first_rank(
+                "the refusal", self._is_download_hidden
+            )
+            if error.code not in ("expired", "not_invited") and not is_hidden:
                 raise
             return self._start_download() if self._base else self._reload_model()
         is_new_model = self._base is None or self._base.description["origin"] != base.description["origin"]
@@ -731,6 +742,11 @@ class SiteLoop:
             if (update.header.round or 0) > self._downloaded_round
         ]
         return self._start_download()
+
+    def _is_download_hidden(self) -> bool:
+        """A revoked site gets the same refusal from this lookup."""
+        round = self._downloader.round
+        return round is not None and not is_downloadable(find_round(self._client, round))
 
     def _list_deltas(self, parents: list[PendingUpdate]) -> list[Shards]:
         """A round that can hold its running statistics needs their deltas to start from the base alone."""

@@ -34,6 +34,15 @@ def select_master_names(
     return {name for name, tensor in tensors.items() if id(tensor) in parameter_ids}
 
 
+def select_untrained_names(tensors: Mapping[str, Any]) -> set[str]:
+    """Returns the buffers and the parameters without gradients, which DeepSpeed rounds without a master."""
+    return {
+        name
+        for name, item in tensors.items()
+        if not has_master(item) and not getattr(item, "requires_grad", True)
+    }
+
+
 def pair_values(parameter: Any) -> tuple[Any, Any] | None:
     """Returns this rank's range of the master weights, and the module's values in that range."""
     if not has_master(parameter) or is_swapped(parameter) or (master := find_master(parameter)) is None:

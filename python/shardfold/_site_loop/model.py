@@ -1,6 +1,6 @@
 """Moves values between the site's model and the loop's buffers."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from itertools import chain
 from typing import Any
 
@@ -78,8 +78,15 @@ def build_sum_job(
 class LocalModel:
     """This rank's tensors, matched to the cluster's model. Buffers have the names that the cluster stores."""
 
-    def __init__(self, shards: Shards, description: ModelDescription, tied: Mapping[str, str]) -> None:
-        self._shards = shards
+    def __init__(
+        self,
+        shards: Shards,
+        description: ModelDescription,
+        tied: Mapping[str, str],
+        rounded_names: Container[str] = (),
+    ) -> None:
+        """The tensors `rounded_names` may be narrower than the cluster's. An update has only their change."""
+        self._shards, self._rounded_names = shards, rounded_names
         self._local_specs: dict[str, TensorSpec] = {}
         self._memories: dict[str, object] = {}
         self._checked_names: set[str] = set()
@@ -119,11 +126,10 @@ class LocalModel:
                 spec: TensorSpec = {**self._local_specs[name], "name": stored_name}
                 model_dtype = self._get_spec(stored_name)["dtype"]
                 is_wider = spec["dtype"] in ("F32", "F64") and model_dtype in ("F16", "BF16", "F32")
-                is_rounded = (
-                    may_round_frozen
-                    and stored_name in self.frozen_names
-                    and {spec["dtype"], model_dtype} <= set(FLOAT_DTYPES)
+                may_round = name in self._rounded_names or (
+                    may_round_frozen and stored_name in self.frozen_names
                 )
+                is_rounded = may_round and {spec["dtype"], model_dtype} <= set(FLOAT_DTYPES)
                 if is_wider or is_rounded or spec["dtype"] == model_dtype:
                     spec["dtype"] = dtypes.get(stored_name, spec["dtype"])
                 (frozen_specs if stored_name in self.frozen_names else updated_specs).append(spec)
@@ -145,7 +151,10 @@ class LocalModel:
         """A download would accept a narrow result for a tensor that cannot hold the model's changes."""
         for stored_name in sorted(self._local_names.keys() & self._specs.keys() - self.frozen_names):
             dtype = self._get_dtype(stored_name)
-            if dtype in ("F16", "BF16") and self._specs[stored_name]["dtype"] == "F32":
+            if (
+                self._is_narrower(stored_name)
+                and self._local_names[stored_name][0] not in self._rounded_names
+            ):
                 message = (
                     f"tensor {stored_name!r} has {dtype} {self._specs[stored_name]['shape']} instead of F32; "
                     "convert it to float32, or freeze it on the cluster; DeepSpeed's master weights need "
@@ -289,19 +298,30 @@ class LocalModel:
         is_delta: bool,
     ) -> None:
         """Copies the tensors, or computes their change since `load_values(base, deltas, start)`."""
-        work = Pass()
+        work, sums = Pass(), Pass()
         for stored_name, target in update.items():
             name = self._local_names[stored_name][0]
             trained = work.view_source(name, self._shards[name])
-            if not (is_delta and self._get_spec(stored_name)["is_averaged"]):
+            is_averaged = self._get_spec(stored_name)["is_averaged"]
+            if (
+                not is_delta
+                and is_averaged
+                and name in self._rounded_names
+                and self._is_narrower(stored_name)
+            ):
+                job = build_sum_job(stored_name, base, [], [target], target.dtype, trained)
+                sums.jobs.append(build_sum_job(stored_name, base, [update], [target], target.dtype))
+            elif not (is_delta and is_averaged):
                 job = Job([target], [trained], target.dtype)
             elif stored_name in start and start[stored_name].dtype == trained.dtype:
                 job = Job([target], [start[stored_name]], target.dtype, trained)
             else:
                 job = build_sum_job(stored_name, base, deltas, [target], target.dtype, trained)
             work.jobs.append(job)
-        has_checksum = update.file is not None
+        has_checksum = update.file is not None and not sums.jobs
         checksum = work.run_jobs(has_checksum).total
+        if sums.jobs:
+            sums.run_jobs()
         update.checksum = checksum if has_checksum else None
 
     def _select_deltas(self, stored_name: str, deltas: Sequence[Shards]) -> Sequence[Shards]:
@@ -317,6 +337,11 @@ class LocalModel:
                 check_torch_tensor(name, tensor.detach())
             work.jobs.append(Job([], [work.view_source(name, tensor)], self._get_dtype(stored_name)))
         return work.run_jobs(has_checksums=True).by_job
+
+    def _is_narrower(self, stored_name: str) -> bool:
+        return (
+            self._get_dtype(stored_name) in ("F16", "BF16") and self._get_spec(stored_name)["dtype"] == "F32"
+        )
 
     def _get_whole_shape(self, stored_name: str) -> list[int]:
         parts = self.parts.get(stored_name)

@@ -79,6 +79,8 @@ class ShardfoldFedAvg(FedAvg):
 
     A wrapper or subclass may add noise to a mean, so sites can then read only the arrays that it passes on,
     which costs one publish in each round. `expose_means=True` declares that it adds none.
+
+    `default_timeout` is each round's cutoff in seconds, under a loop that is no `start` with a `timeout`.
     """
 
     def __init__(
@@ -90,6 +92,7 @@ class ShardfoldFedAvg(FedAvg):
         tied: Mapping[str, str] | None = None,
         array_names: Sequence[str] | None = None,
         expose_means: bool = False,
+        default_timeout: float = 3600.0,
         **options: Any,
     ) -> None:
         super().__init__(*arguments, **options)
@@ -100,6 +103,7 @@ class ShardfoldFedAvg(FedAvg):
         self.min_sites = min_sites
         self.fetch_results = fetch_results
         self.expose_means = expose_means
+        self.default_timeout = default_timeout
         self.tied = dict(tied or {})
         self.array_names = None if array_names is None else list(array_names)
         self.rounds: dict[int, RoundView] = {}
@@ -395,7 +399,9 @@ class ShardfoldFedAvg(FedAvg):
         contents = {message.metadata.dst_node_id: message.content for message in messages}
         if not messages:
             return []
-        return self._start_round(server_round, arrays, contents, grid, run.timeout_seconds)
+        return self._start_round(
+            server_round, arrays, contents, grid, run.timeout_seconds or self.default_timeout
+        )
 
     def _start_round(
         self,

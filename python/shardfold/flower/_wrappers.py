@@ -15,7 +15,6 @@ from flwr.serverapp import strategy
 
 from shardfold.errors import build_argument_error
 
-DEFAULT_TIMEOUT_SECONDS = 3600.0
 SERVER_SIDE_CLIPPING = (
     strategy.DifferentialPrivacyServerSideFixedClipping,
     strategy.DifferentialPrivacyServerSideAdaptiveClipping,
@@ -58,8 +57,8 @@ def register_end_callback(callback: EndCallback) -> None:
 
 
 class RunSettings(NamedTuple):
-    timeout_seconds: float
-    """The `timeout` of the `start` that is running."""
+    timeout_seconds: float | None
+    """The `timeout` of the `start` that is running, which can be a subclass's own."""
     adds_noise: bool
     """Whether one of Flower's wrappers adds noise to the mean. Any other wrapper may do so too."""
     outer_strategy: object
@@ -75,6 +74,7 @@ class RunSettings(NamedTuple):
 def inspect_callers() -> RunSettings:
     """Raises `InvalidInputError` under a wrapper that needs the sites' updates in the ServerApp."""
     adds_noise, start_locals, callee_name = False, None, ""
+    timeout_seconds = None
     start_code = inspect.unwrap(strategy.Strategy.start).__code__
     for frame, _ in traceback.walk_stack(inspect.currentframe()):
         caller = frame.f_locals.get("self")
@@ -84,12 +84,19 @@ def inspect_callers() -> RunSettings:
                 "receives; use a DifferentialPrivacyClientSide wrapper and its clipping mod"
             )
         adds_noise |= isinstance(caller, CLIENT_SIDE_CLIPPING)
+        if (
+            timeout_seconds is None
+            and isinstance(caller, strategy.Strategy)
+            and frame.f_code.co_name == "start"
+        ):
+            timeout = frame.f_locals.get("timeout")
+            timeout_seconds = timeout if isinstance(timeout, int | float) else None
         if start_locals is None and frame.f_code is start_code:
             start_locals = frame.f_locals
         elif start_locals is None:
             callee_name = frame.f_code.co_name
     if start_locals is None:
-        return RunSettings(DEFAULT_TIMEOUT_SECONDS, adds_noise, None, None, False)
+        return RunSettings(timeout_seconds, adds_noise, None, None, False)
     is_last_round = start_locals.get("current_round") == start_locals["num_rounds"]
     outer_strategy, arrays = start_locals["self"], start_locals.get("arrays")
     is_in_method = callee_name != "send_and_receive"
