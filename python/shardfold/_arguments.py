@@ -1,6 +1,7 @@
 """Converts Python arguments to the forms that the extension module parses."""
 
 import json
+from collections.abc import Iterable
 from contextlib import suppress
 from operator import index
 from typing import Any, TypeAlias
@@ -41,3 +42,7 @@ def format_duration(duration: Duration | None) -> str | None:
 
 def format_rate(rate: Rate | None) -> str | None:
     return rate if rate is None or isinstance(rate, str) else f"{rate:.0f}B/s"
+
+
+def convert_globs(globs: str | Iterable[str]) -> list[str]:
+    return [globs] if isinstance(globs, str) else list(globs)

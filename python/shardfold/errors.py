@@ -51,7 +51,10 @@ class ValueLimitError(MissedRoundError):
 
 
 class SmallCohortError(MissedRoundError):
-    """The round's `min_sites` is below `min_cohort`. No offer was made, so the round still waits."""
+    """The round's `min_sites` is below `min_cohort`, or its model copies a tensor outside `allow_copied`.
+
+    No offer was made, so the round still waits.
+    """
 
 
 class DroppedError(MissedRoundError):

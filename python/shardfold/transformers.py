@@ -17,6 +17,7 @@ from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState,
 from transformers.trainer_utils import TrainOutput, get_last_checkpoint
 
 from shardfold._arguments import convert_weight
+from shardfold._fsdp_checkpoints import fill_optimizer_state, shard_loaded_tensors
 from shardfold._site_loop.checkpoints import find_checkpoint
 from shardfold._site_loop.loop import SiteLoop, SiteModel
 from shardfold._site_loop.sources import override_attributes
@@ -162,6 +163,11 @@ class ShardfoldCallback(TrainerCallback):
             if self._checkpoint:
                 arguments["resume_from_checkpoint"] = self._checkpoint
                 self._resumption.enter_context(select_checkpoint_format(trainer))
+                if trainer.is_fsdp_enabled:
+                    model = cast(Any, trainer.model)
+                    self._resumption.enter_context(
+                        model.register_load_state_dict_pre_hook(shard_loaded_tensors)
+                    )
             self._cleanup.callback(setattr, self, "_cleanup", None)
             self._cleanup.callback(trainer.remove_callback, self)
             run_step = partial(self._run_training_step, trainer.training_step)
@@ -286,6 +292,7 @@ class ShardfoldCallback(TrainerCallback):
         options = {"output_dir": str(directory), "save_only_model": False, "push_to_hub": False}
         with (
             select_checkpoint_format(trainer),
+            fill_optimizer_state(trainer.optimizer) if trainer.is_fsdp_enabled else nullcontext(),
             override_attributes(trainer.args, **options),
             override_attributes(trainer.state, best_model_checkpoint=trainer.state.best_model_checkpoint),
         ):

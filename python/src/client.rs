@@ -88,6 +88,8 @@ struct UploadArguments {
     #[serde(default)]
     is_unchanged_allowed: bool,
     min_cohort: Option<std::num::NonZeroU32>,
+    #[serde(default)]
+    allowed_copy_globs: Vec<String>,
     metrics: shardfold_core::metrics::MetricValues,
     max_rate: Option<String>,
     #[serde(with = "UntilArgument")]
@@ -212,6 +214,7 @@ impl Client {
             is_unchanged_allowed: arguments.is_unchanged_allowed,
             max_rate: parse_max_rate(arguments.max_rate)?,
             min_cohort: arguments.min_cohort,
+            allowed_copy_globs: arguments.allowed_copy_globs,
             metrics: arguments.metrics,
             until: arguments.until,
             is_uncompressed: arguments.is_uncompressed,

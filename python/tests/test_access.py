@@ -4,6 +4,7 @@ import re
 import shutil
 import socket
 import subprocess
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -60,3 +61,27 @@ def test_running_client_refuses_a_receipt_of_a_retired_ca(own_cluster):
     with pytest.raises(shardfold.ShardfoldError) as raised:
         operator.verify_receipt(receipt)
     assert raised.value.code == "verification_failed"
+
+
+def test_min_cohort_refuses_a_copied_tensor_unless_it_is_allowed(own_cluster):
+    operator, client = own_cluster.connect_operator(), own_cluster.connect_site(1)
+    model = {name: np.zeros(8, np.float32) for name in ("weight", "table")}
+    base = operator.publish(model, copy="table")["round"]
+    for allow_copied in ((), "tab*"):
+        round = operator.open_round(base=base)["round"]
+        with (
+            suppress(InterruptedError),
+            shardfold.SiteLoop(client, model, min_cohort=2, allow_copied=allow_copied) as loop,
+        ):
+            next(iter(loop))
+            model["weight"] += 1
+            if not allow_copied:
+                with pytest.raises(shardfold.SmallCohortError, match="allow_copied"):
+                    client.submit(model, round, base=base, min_cohort=2)
+            loop.submit()
+            key = "offered" if allow_copied else "refused"
+            wait_until(lambda round=round, key=key: client.get_round(round)[key])
+            raise InterruptedError
+        assert bool(operator.get_round(round)["offered"]) == bool(allow_copied)
+        with suppress(shardfold.RefusedError):
+            operator.abort_round(round)

@@ -348,7 +348,8 @@ def check_rounds(operator, client, model, module, train_module, freeze=()):
             )
             train_module()
             loop.submit()
-            for name in expected.keys() - set(freeze):
+            trained = [name for name, parameter in module.named_parameters() if parameter.requires_grad]
+            for name in set(trained) - set(freeze):
                 expected[name] -= LEARNING_RATE * (INPUTS.bfloat16().float() if "weight" in name else 1)
             result = operator.fetch_state_dict(operator.wait_for_round(round)["round"], progress=False)[1]
             torch.testing.assert_close(result, dict(expected), rtol=0, atol=1e-7)
@@ -384,11 +385,15 @@ def train_with_unusual_engines(operator, client):
     check_rounds(
         operator, client, module, module, lambda: run_engine_step(engines[0]), ["0.weight", "0.bias"]
     )
+    module = ParallelLayers(*build_networks(0))
+    module[1].bias.requires_grad = False
+    engines = [create_engine(module, 2)]
+    check_rounds(operator, client, module, module, lambda: run_engine_step(engines[0]))
     check_refusal(operator, client, module, add_noise, "'1.weight' differs from DeepSpeed's master weights")
 
 
 def test_deepspeed_engines_follow_each_load(cluster, operator, start_ranks):
-    """Two engines after `gc.freeze()`, a new one in each round, a rank with only frozen masters, noise."""
+    """Two engines after `gc.freeze()`, a new one in each round, frozen masters, no master, and noise."""
     wait_for_ranks(start_ranks(2, train_with_unusual_engines, operator, cluster.connect_site(1)))
 
 
@@ -398,7 +403,7 @@ def test_bfloat16_module_is_refused_although_the_result_is_bfloat16(cluster, ope
     round = operator.open_round([2], base=base, min_sites=1, **ROUND_OPTIONS["result"])["round"]
     cluster.connect_site(2).submit(tensors, round, base=base, updates="deltas")
     with (
-        pytest.raises(shardfold.LayoutMismatchError, match="dtype BF16, but the cluster's model has F32"),
+        pytest.raises(shardfold.LayoutMismatchError, match=r"BF16 .* instead of F32"),
         shardfold.SiteLoop(cluster.connect_site(1), build_networks(1).bfloat16()) as loop,
     ):
         loop.load_result()

@@ -380,3 +380,39 @@ def test_errors_of_the_state_dict_methods_are_converted(operator, client):
         shardfold.SiteLoop(client, Model()) as loop,
     ):
         next(iter(loop))
+
+
+def test_tensors_that_transformers_does_not_save_stay_at_the_site(operator, client, tmp_path):
+    import transformers
+
+    sizes = {"layers": 1, "attention_heads": 2, "ffn_dim": 8}
+    options = {f"{stack}_{name}": size for stack in ("encoder", "decoder") for name, size in sizes.items()}
+    configuration = transformers.MarianConfig(
+        vocab_size=16, d_model=8, pad_token_id=1, decoder_start_token_id=1, **options
+    )
+    expected, model = (transformers.MarianMTModel(configuration) for _ in range(2))
+    expected.save_pretrained(tmp_path, save_original_format=False)
+    operator.publish(tmp_path, new_layout=True)
+    with shardfold.SiteLoop(client, model) as loop:
+        loop.load_result()
+    assert_same_tensors(model.state_dict(), expected.state_dict())
+
+
+class QuantizedLinear(torch.nn.Linear):
+    """Like a 4-bit layer of bitsandbytes, it saves a copy of its scales and cannot load that."""
+
+    def _save_to_state_dict(self, destination, prefix, keep_vars):
+        super()._save_to_state_dict(destination, prefix, keep_vars)
+        destination[f"{prefix}weight.absmax"] = torch.ones(4)
+
+
+def test_error_for_a_quantized_frozen_layer_names_skip_frozen(operator, client):
+    model = torch.nn.Sequential(QuantizedLinear(4, 4), torch.nn.Linear(4, 4))
+    round = operator.publish(model.state_dict(), new_layout=True, freeze="0.*")["round"]
+    with (
+        pytest.raises(shardfold.InvalidInputError, match="skip_frozen=True"),
+        shardfold.SiteLoop(client, model) as loop,
+    ):
+        loop.load_result()
+    with shardfold.SiteLoop(client, model, skip_frozen=True) as loop:
+        assert loop.load_result() == round

@@ -3,6 +3,7 @@
 import contextlib
 import copy
 
+import numpy as np
 import pytest
 import torch
 from support import TIMEOUT_SECONDS, assert_same_tensors
@@ -18,6 +19,7 @@ from test_site_loop_models import (
 
 import shardfold
 from shardfold._site_loop import samples
+from tests.support.known_bugs import check_promise, known_bug
 
 pytestmark = pytest.mark.timeout(TIMEOUT_SECONDS)
 
@@ -279,3 +281,33 @@ def test_schedule_free_state_from_before_the_load(operator, client, remedy):  # 
                 loop.submit()
                 operator.wait_for_round(round)
     assert len(loop.receipts) == (2 if remedy else 1)
+
+
+def train_without_optimizer(operator, client, model, refresh_copy):  # noqa: F811
+    """Returns the last result minus its base. Each step changes a copy of the weights by 0.001."""
+    weights = model["weight"] + 0
+    operator.publish(model, new_layout=True)
+    with shardfold.SiteLoop(client, model) as loop:
+        for seed in (1, 2):
+            base = torch.randn(64, generator=torch.Generator().manual_seed(seed))
+            round = publish_and_open_round(operator, {"weight": base})
+            next(iter(loop))
+            weights = (model["weight"] if refresh_copy or seed == 1 else weights) + 0.001
+            model["weight"][:] = weights
+            loop.submit()
+            operator.wait_for_round(round)
+    return operator.fetch_state_dict(round)[1]["weight"] - base
+
+
+@pytest.mark.parametrize("refresh_copy", [False, True])
+def test_stale_copy_without_an_optimizer_is_reported(operator, client, caplog, refresh_copy):  # noqa: F811
+    train_without_optimizer(operator, client, {"weight": torch.zeros(64)}, refresh_copy)
+    assert ("cannot inspect the optimizer" in caplog.text) != refresh_copy
+
+
+@known_bug("N288", "a stale copy that no optimizer shows enters the result")
+def test_stale_copy_of_an_array_is_refused(operator, client):  # noqa: F811
+    with contextlib.suppress(shardfold.InvalidInputError):
+        change = train_without_optimizer(operator, client, {"weight": np.zeros(64, np.float32)}, False)
+        with check_promise():
+            assert change.abs().max() < 0.002

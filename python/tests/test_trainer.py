@@ -206,6 +206,16 @@ def check_result(federation, reference, result, expected):
         pytest.param(Setup(rank_count=2, accumulation_steps=2), id="ddp"),
         pytest.param(Setup("fsdp2", 2, accumulation_steps=2), id="fsdp2"),
         pytest.param(Setup("fsdp2", 2, has_adapter=True), id="fsdp2-lora"),
+        pytest.param(
+            Setup(
+                "fsdp2",
+                2,
+                has_adapter=True,
+                arguments={"fsdp_config": {"version": 2, "activation_checkpointing": True}},
+            ),
+            id="fsdp2-lora-checkpointing",
+        ),
+        pytest.param(Setup("fsdp2", 2, has_unused_layer=True), id="fsdp2-unused"),
         pytest.param(Setup("zero1", 2), id="zero1"),
         pytest.param(Setup("zero2", 2, accumulation_steps=2), id="zero2"),
         pytest.param(Setup("zero2", 2, dtype=torch.bfloat16), id="zero2-bf16"),

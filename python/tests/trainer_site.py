@@ -36,6 +36,7 @@ class Setup:
     dtype: torch.dtype = torch.float32
     cluster_dtype: torch.dtype | None = None
     has_adapter: bool = False
+    has_unused_layer: bool = False
     is_random: bool = False
     """Adds dropout, shuffling and evaluations, which the reference does not have."""
     device: str = "cpu"
@@ -63,6 +64,8 @@ def build_base(setup, seed):
 
 def build_model(setup, seed, base=None):
     model = build_base(setup, seed) if base is None else base
+    if setup.has_unused_layer:
+        model.unused = torch.nn.Linear(4, 4)
     if not setup.has_adapter:
         return model
     import peft
@@ -113,7 +116,9 @@ class ReferenceSite:
             batch = build_tokens().split(BATCH_SIZE)[self.step % 4]
             loss = self.model(batch, labels=batch).loss
             for master, gradient in zip(
-                self._masters, torch.autograd.grad(loss, self._parameters), strict=True
+                self._masters,
+                torch.autograd.grad(loss, self._parameters, materialize_grads=True),
+                strict=True,
             ):
                 master.grad = gradient.to(master.dtype)
             self._optimizer.param_groups[0]["lr"] = ADAM_OPTIONS["lr"] * (1 - self.step / MAX_STEPS)

@@ -12,7 +12,7 @@ from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias, Union
 
-from shardfold._arguments import Rate, convert_weight
+from shardfold._arguments import Rate, convert_globs, convert_weight
 from shardfold._metrics import Metrics, convert_metrics
 from shardfold._progress import ProgressOption
 from shardfold._ranks import Collective
@@ -110,7 +110,7 @@ class SiteLoop:
     `apply_pending` adds the site's own deltas that `base` does not include yet to the loaded values.
     `allow_unchanged` submits tensors that the iteration did not change, which are otherwise refused.
     `allow_stale_optimizer` accepts an optimizer that keeps a copy of the weights from before a load.
-    `min_cohort` declines each round whose `min_sites` is lower, and is passed to `Client.submit`.
+    `min_cohort` declines each round whose `min_sites` is lower. `Client.submit` gets it and `allow_copied`.
     Other arguments are those of `Client.fetch_into`. With DTensors or a `group`, every rank runs the loop.
     """
 
@@ -130,6 +130,7 @@ class SiteLoop:
         allow_unchanged: bool = False,
         allow_stale_optimizer: bool = False,
         min_cohort: int | None = None,
+        allow_copied: str | Iterable[str] = (),
         skip_frozen: bool = False,
         tied: Mapping[str, str] | None = None,
         max_rate: Rate | None = None,
@@ -155,6 +156,7 @@ class SiteLoop:
         self._allow_unchanged = allow_unchanged
         self._allow_stale_optimizer = allow_stale_optimizer
         self._min_cohort = min_cohort
+        self._allow_copied = convert_globs(allow_copied)
         self._skip_frozen = skip_frozen
         self._tied = dict(tied or {})
         self._transfer_options = {"max_rate": max_rate, "progress": progress}
@@ -192,6 +194,7 @@ class SiteLoop:
                 **options,
                 "allow_unchanged": self._allow_unchanged,
                 "min_cohort": self._min_cohort,
+                "allow_copied": self._allow_copied,
             }
             pool = self._store.pool if self._store else BufferPool()
             cleanup.callback(self._release_buffers, pool)
@@ -427,6 +430,7 @@ class SiteLoop:
         tensors = model.select_tensors(base.tensors)
         self._training_check.check_master_weights(tensors)
         self._training_check.check_captured_tensors(tensors)
+        self._training_check.warn_if_unverified(tensors)
         if self._group is not None and "deepspeed" in sys.modules:
             parameters = list_source_tensors(self._get_source())
             self._masters.check_selection(select_master_names(parameters, base.description, self._tied))
@@ -684,8 +688,8 @@ class SiteLoop:
                 error.add_note(remedy)
             if description["frozen"] and not self._downloader.has_model_changed:
                 error.add_note(
-                    "If the site has frozen tensors in another form, such as quantized, pass skip_frozen=True, "
-                    "and as the model a function that returns only the other tensors."
+                    "If the site has frozen tensors in another form, such as quantized, pass "
+                    "skip_frozen=True, and as the model a function that returns only the others."
                 )
             if self._skip_frozen and self._store and self._downloader.has_model_changed:
                 error.add_note(

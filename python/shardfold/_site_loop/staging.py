@@ -65,7 +65,7 @@ class UpdateBuilder:
         list_deltas: Callable[[], Sequence[Shards]],
         list_copies: Callable[[], list[Buffers]],
     ) -> None:
-        """Runs after the load, once the caller holds no view of a delta. The load has read `list_copies()`."""
+        """Runs after the load from `list_copies()`, once the caller holds no view of a delta."""
         allocate, self._list_copies = self._allocate, list_copies
 
         def prepare_update() -> None:

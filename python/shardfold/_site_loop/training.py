@@ -23,6 +23,8 @@ from shardfold._site_loop.samples import (
     select_dense_tensor,
     unwrap_array,
 )
+from shardfold._site_loop.worker import logger
+from shardfold._tensors import is_instance
 from shardfold.errors import InvalidInputError, build_argument_error
 
 # For each optimizer, this many parameters outside the model are sampled, and the state of as many.
@@ -167,6 +169,8 @@ class TrainingCheck:
         self._links: dict[int, list[tuple[int, str]]] = {}
         self._previous_links: dict[int, list[tuple[int, str]]] = {}
         self._has_trained = True
+        # Whether an optimizer of this iteration has state that cannot be sampled, such as quantized state.
+        self._has_opaque_state = self._has_warned = False
 
     def record_previous_values(self, tensors: Mapping[str, Any]) -> None:
         """Runs before a load. A copy keeps its values through the iterations that do not train."""
@@ -206,7 +210,7 @@ class TrainingCheck:
             _active_checks.discard(self)
         self._versions, self._parameters, self._owners = {}, [], []
         self._optimizer_ids, self._stepped_storages, self._has_refreshed_copy = set(), set(), False
-        self._stale_copies, self._stale_states = [], []
+        self._stale_copies, self._stale_states, self._has_opaque_state = [], [], False
 
     def inspect_optimizer(self, optimizer: Any) -> None:
         """Runs before each step. By the first one, the program has refreshed the copies that it ever will."""
@@ -243,6 +247,13 @@ class TrainingCheck:
                         StaleCopy(name, type(optimizer).__name__, parameter, offset, sample)
                     )
         self._stale_states += self._find_stale_states(optimizer, loaded, replaced)
+        states = (optimizer.state.get(item) for item in select_evenly(own_parameters + other_parameters))
+        self._has_opaque_state |= any(
+            is_instance(item, "torch", "Tensor") and item.numel() > 1 and select_dense_tensor(item) is None
+            for state in states
+            if isinstance(state, Mapping)
+            for item in state.values()
+        )
 
     def _locate_copies(self, tensor: Any, replaced: Mapping[str, Sample]) -> list[tuple[int, str]]:
         """Returns the offsets and names of the model's tensors in `tensor`, from before or after the load."""
@@ -306,6 +317,30 @@ class TrainingCheck:
                     "master weights"
                 )
                 raise build_stale_error(copy.name, cause)
+
+    def warn_if_unverified(self, tensors: Mapping[str, Any]) -> None:
+        """Warns once if the result suggests a stale copy where `check_master_weights` cannot see one.
+
+        It refuses nothing, because a correct iteration can return to the site's previous weights too.
+        """
+        if (
+            self._allow_stale_optimizer
+            or self._has_warned
+            or (self._optimizer_ids and not self._has_opaque_state)
+        ):
+            return
+        previous_distance = loaded_distance = 0.0
+        for name in select_evenly(sorted(self._previous.keys() & self._loaded.keys())):
+            if trained := sample_tensor(tensors.get(name)):
+                previous_distance += trained.compute_distance(self._previous[name])
+                loaded_distance += trained.compute_distance(self._loaded[name])
+        if 2 * previous_distance < loaded_distance:
+            self._has_warned = True
+            logger.warning(
+                "The trained tensors are nearer to their values before the load than to the loaded round, "
+                "and SiteLoop cannot inspect the optimizer. If that keeps a copy of the weights, refresh it "
+                "at the start of each iteration; if not, allow_stale_optimizer=True turns this warning off"
+            )
 
     def check_captured_tensors(self, tensors: Mapping[str, Any]) -> None:
         """Fails if a tensor is unchanged and in no module, while a module has trained its counterpart."""

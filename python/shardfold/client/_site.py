@@ -5,7 +5,7 @@ import logging
 import math
 import operator
 import os
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from copy import copy
 from functools import partial
@@ -17,6 +17,7 @@ from shardfold import _native
 from shardfold._arguments import (
     Duration,
     Rate,
+    convert_globs,
     convert_weight,
     encode_arguments,
     format_duration,
@@ -235,6 +236,7 @@ class Client:
         updates: UpdateKind | None = None,
         allow_unchanged: bool = False,
         min_cohort: int | None = None,
+        allow_copied: str | Iterable[str] = (),
         metrics: Metrics | None = None,
         reference: Update | None = None,
         max_rate: Rate | None = None,
@@ -249,7 +251,9 @@ class Client:
         same update resumes the upload or reports its outcome. With `updates`, a round that takes the other
         kind refuses the update. Weights that equal the base, and a delta of zeros, raise
         `UnchangedUpdateError` unless `allow_unchanged` is set. A round whose `min_sites` is below
-        `min_cohort` raises `SmallCohortError`. The round shows the sites' weighted means of `metrics`.
+        `min_cohort` raises `SmallCohortError`. Above 1, so does a model that copies tensors other than I64
+        and BOOL from one site, unless the globs `allow_copied` match them. The round shows the sites'
+        weighted means of `metrics`.
 
         `reference` is an unchanged copy of the round that the update was trained from, and makes an upload of
         weights smaller. The default is the output of the site's last `fetch`, if it is unchanged.
@@ -271,6 +275,7 @@ class Client:
             updates=updates,
             is_unchanged_allowed=bool(allow_unchanged),
             min_cohort=min_cohort,
+            allowed_copy_globs=convert_globs(allow_copied),
             metrics=metrics,
             reference=reference,
             max_rate=format_rate(max_rate),

@@ -212,6 +212,16 @@ class ShardfoldFedAvg(FedAvg):
                 f"their publish deletes those; run `shardfold settings set --keep-rounds {required_count}`"
             )
 
+    def _check_read_access(self) -> None:
+        """A published mean includes no site, and no round invites the nodes that evaluate it."""
+        settings = self._waiting_operator.get_status()["settings"] or {}
+        if self.fraction_evaluate > 0 and settings.get("read_access") == "contributors":
+            raise build_argument_error(
+                "with read_access=contributors, no node may evaluate the arrays that a wrapper or "
+                "subclass passes on; pass fraction_evaluate=0, or run `shardfold settings set --read-access "
+                "all`"
+            )
+
     def _publish_result(self, arrays: ArrayRecord | None, is_final: bool) -> None:
         """Makes the run's global `arrays` the latest round, unless a wrapper may yet add noise to them."""
         privacy, result = self._privacy, convert_record(arrays, self._base_arrays)
@@ -395,6 +405,8 @@ class ShardfoldFedAvg(FedAvg):
                 raise build_exposure_error("with a server optimizer, sites must read each round")
             self._privacy = self._privacy or MeanPrivacy()
             self._privacy.record_argument(arrays, run.arrays)
+        if server_round == 1 and (run.adds_noise or self._privacy):
+            self._check_read_access()
         messages = list(super().configure_train(server_round, ArrayRecord(), config, grid))
         contents = {message.metadata.dst_node_id: message.content for message in messages}
         if not messages:
