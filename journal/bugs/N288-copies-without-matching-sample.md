@@ -20,3 +20,7 @@ reference to its storage. It missed iterations of one step, and noise after each
 Only the direction of the dependence differs. Master weights with noise likewise look like a personal copy beside a model that is updated without an optimizer. Both correct programs are rare, and pass with `allow_stale_optimizer`.
 
 **Tests.** python/tests/test_site_loop_optimizers.py.
+
+**Where the check is blind.** If no optimizer has stepped, or one has state that cannot be sampled, the loop warns once when the result is less than half as far from the values before the load as from the round.
+It does not refuse, because that rule [rejects over a third of the correct federations](../trained-copies.md#master-weights). Plain NumPy arrays get no warning.
+`test_stale_copy_of_an_array_is_refused` is the expected failure.

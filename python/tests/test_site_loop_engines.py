@@ -310,6 +310,66 @@ def test_restarted_site_trains_like_one_plain_process(cluster, operator, start_r
     wait_for_ranks(start_ranks(2, run_cases, clients, engine, tmp_path))
 
 
+def train_separate_experts(operator, client, directory):
+    import transformers
+    from safetensors.torch import load_file
+
+    def build_model(model_type, seed):
+        sizes = {"vocab_size": 37, "hidden_size": 8, "intermediate_size": 6, "num_attention_heads": 2}
+        experts = {"num_local_experts": 3, "num_experts_per_tok": 3, "moe_intermediate_size": 6}
+        configuration = transformers.AutoConfig.for_model(
+            model_type,
+            num_hidden_layers=1,
+            num_key_value_heads=2,
+            experts_implementation="eager",
+            **sizes,
+            **experts,
+        )
+        torch.manual_seed(seed)
+        return transformers.AutoModelForCausalLM.from_config(configuration)
+
+    def save_tensors(model, name):
+        model.save_pretrained(directory / name)
+        distributed.barrier()
+        return load_file(directory / name / "model.safetensors")
+
+    import_deepspeed()
+    for model_type, engine in [
+        ("mixtral", "plain"),
+        ("qwen3_moe", "fsdp2"),
+        ("mixtral", "zero2"),
+        ("qwen3_moe", "zero3"),
+    ]:
+        expected, model = build_model(model_type, 0), build_model(model_type, 1)
+        initial = save_tensors(expected, f"initial-{engine}")
+        assert any(".experts.2." in name for name in initial)
+        if distributed.get_rank() == 0:
+            base = operator.publish(initial, new_layout=True, progress=False)["round"]
+            operator.open_round([1], base=base, min_sites=1, optimizer="none", updates="weights")
+        distributed.barrier()
+        is_deepspeed = engine.startswith("zero")
+        model = create_engine(model, int(engine[-1])) if is_deepspeed else model
+        model = fully_shard(model) if engine == "fsdp2" else model
+        with shardfold.SiteLoop(client, model, group=distributed.group.WORLD) as loop:
+            next(iter(loop))
+            loss = model(TOKENS, labels=TOKENS).loss
+            (model.backward if is_deepspeed else torch.Tensor.backward)(loss)
+            (model if is_deepspeed else torch.optim.SGD(model.parameters(), LEARNING_RATE)).step()
+            loop.submit()
+        rounded = build_model(model_type, 0)
+        for parameter in rounded.parameters() if is_deepspeed else ():
+            parameter.data = parameter.data.bfloat16()
+        rounded(TOKENS, labels=TOKENS).loss.backward()
+        for parameter, other in zip(expected.parameters(), rounded.parameters(), strict=True):
+            parameter.detach().add_(other.grad.float(), alpha=-LEARNING_RATE)
+        result = operator.fetch_state_dict(progress=False)[1]
+        torch.testing.assert_close(result, save_tensors(expected, f"trained-{engine}"), rtol=1e-6, atol=1e-8)
+
+
+def test_stacked_experts_train_a_cluster_with_separate_ones(cluster, operator, start_ranks, tmp_path):
+    wait_for_ranks(start_ranks(2, train_separate_experts, operator, cluster.connect_site(1), tmp_path))
+
+
 INPUTS = torch.linspace(-1, 1, 8).view(1, 8)
 
 

@@ -93,7 +93,8 @@ def test_damaged_result_is_refused(cluster, base, tmp_path):
             loop.load_result()
 
 
-def test_damaged_residual_is_discarded(cluster, operator, base, tmp_path):
+def test_damaged_residual_enters_no_round(cluster, operator, base, tmp_path):
+    """The loop can still have an intact copy, which the round confirms."""
     with open_loop(cluster, state_directory=tmp_path) as loop:
         first = operator.open_round([1], base=base, update_dtype="mxfp4", **OPTIONS)["round"]
         run_iteration(loop, build_values(1))
@@ -101,7 +102,8 @@ def test_damaged_residual_is_discarded(cluster, operator, base, tmp_path):
         damage_file(tmp_path / f"rank-0-of-1/residual-{first}.tensors")
         second = operator.open_round([1], base=first, **OPTIONS)["round"]
         run_iteration(loop, 1)
-    np.testing.assert_allclose(fetch_values(operator, second), fetch_values(operator, first) + 1, atol=1e-6)
+    result, starts = fetch_values(operator, second), (fetch_values(operator, first), build_values(1))
+    assert any(np.allclose(result, start + 1, rtol=0, atol=1e-6) for start in starts)
 
 
 def test_result_above_last_round_is_refused(cluster, operator, base):

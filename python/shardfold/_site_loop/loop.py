@@ -47,6 +47,7 @@ from shardfold._site_loop.rounds import (
 from shardfold._site_loop.sources import (
     describe_adapter_remedy,
     find_site_group,
+    list_local_names,
     list_model_tensors,
     list_source_tensors,
     list_sources,
@@ -433,7 +434,10 @@ class SiteLoop:
         self._training_check.warn_if_unverified(tensors)
         if self._group is not None and "deepspeed" in sys.modules:
             parameters = list_source_tensors(self._get_source())
-            self._masters.check_selection(select_master_names(parameters, base.description, self._tied))
+            local_names = list_local_names(self._get_source(), parameters)
+            self._masters.check_selection(
+                select_master_names(parameters, local_names, base.description, self._tied)
+            )
             self._masters.check_module(parameters)
             self._masters.restore_precision(
                 parameters, lambda name: model.compute_start(name, base.tensors, list_deltas())
@@ -504,8 +508,9 @@ class SiteLoop:
 
         def select_names() -> bool:
             tensors = list_source_tensors(self._get_source())
-            names = select_master_names(tensors, description, self._tied)
-            self._downloader.rounded_names = select_untrained_names(tensors) if names else ()
+            local_names = list_local_names(self._get_source(), tensors)
+            names = select_master_names(tensors, local_names, description, self._tied)
+            self._downloader.rounded_names = select_untrained_names(tensors, local_names) if names else ()
             previous_names, self._masters.names = self._masters.names, names
             return names != previous_names
 

@@ -20,7 +20,10 @@ BLOCK_ELEMENT_COUNT = 1 << 24
 
 
 def select_master_names(
-    tensors: Mapping[str, Any], description: ModelDescription, tied: Mapping[str, str]
+    tensors: Mapping[str, Any],
+    local_names: Mapping[str, list[str]],
+    description: ModelDescription,
+    tied: Mapping[str, str],
 ) -> set[str]:
     """Returns all names of the 16-bit parameters with masters that the cluster has in another dtype."""
     specs, tied = index_specs(description), {**description["tied"], **tied}
@@ -28,19 +31,17 @@ def select_master_names(
         id(tensor)
         for name, tensor in tensors.items()
         if has_master(tensor) and tensor.itemsize == 2
-        if (spec := specs.get(name) or specs.get(tied.get(name, name)))
+        for local_name in local_names[name][:1]
+        if (spec := specs.get(local_name) or specs.get(tied.get(local_name, local_name)))
         if spec["dtype"] != convert_dtype(name, tensor.dtype)
     }
     return {name for name, tensor in tensors.items() if id(tensor) in parameter_ids}
 
 
-def select_untrained_names(tensors: Mapping[str, Any]) -> set[str]:
+def select_untrained_names(tensors: Mapping[str, Any], local_names: Mapping[str, list[str]]) -> set[str]:
     """Returns the buffers and the parameters without gradients, which DeepSpeed rounds without a master."""
-    return {
-        name
-        for name, item in tensors.items()
-        if not has_master(item) and not getattr(item, "requires_grad", True)
-    }
+    names = [name for name, item in tensors.items() if not getattr(item, "requires_grad", True)]
+    return {local_name for name in names if not has_master(tensors[name]) for local_name in local_names[name]}
 
 
 def pair_values(parameter: Any) -> tuple[Any, Any] | None:

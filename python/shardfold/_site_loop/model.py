@@ -164,6 +164,11 @@ class LocalModel:
 
     def compute_start(self, name: str, base: Mapping[str, Any], deltas: Sequence[Shards]) -> Any:
         """Returns what `load_values` writes to the PyTorch tensor `name`, in host memory, or else None."""
+        if name not in self._shards:
+            raise build_argument_error(
+                f"the cluster has the parameter {name!r} under other names, so the loop cannot load the "
+                "master weights of a new DeepSpeed engine; create the engine once, before the loop"
+            )
         for stored_name in (stored_name for stored_name in base if name in self._local_names[stored_name]):
             start, work = self._shards[name].new_empty(self._shards[name].shape, device="cpu"), Pass()
             target = work.view_target(name, start)

@@ -4,7 +4,8 @@ from collections.abc import Collection, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager
 from typing import TYPE_CHECKING, Any
 
-from shardfold._sharding import Shards, find_group, is_distributed
+from shardfold._sharding import Shards, find_group, is_distributed, select_shards
+from shardfold._site_loop.experts import NAMINGS, SeparateExperts, has_stacked_experts
 from shardfold._site_loop.zero import list_module_tensors, select_partitions
 from shardfold._tensors import convert_model_errors, is_instance, name_tensors
 from shardfold.errors import build_argument_error
@@ -94,6 +95,8 @@ def list_sources(model: Any) -> list[Any]:
         return [PeftAdapter(model, False), PeftAdapter(model, True), model]
     if is_instance(model, "torch.nn", "Module") and getattr(model, "_keys_to_ignore_on_save", None):
         return [model, SavedTensors(model)]
+    if is_instance(model, "transformers.modeling_utils", "PreTrainedModel") and has_stacked_experts(model):
+        return [model, *(SeparateExperts(model, naming) for naming in NAMINGS)]
     return [model]
 
 
@@ -126,7 +129,14 @@ def list_source_tensors(source: Any) -> Mapping[str, Any]:
 def list_model_tensors(source: Any, master_names: Collection[str] = ()) -> Mapping[str, Any]:
     """Has this rank's part of DeepSpeed's parameters, and for `master_names` of their master weights."""
     with convert_listing_errors():
-        return select_partitions(list_source_tensors(source), master_names)
+        tensors = select_partitions(list_source_tensors(source), master_names)
+        return source.split_shards(select_shards(tensors)) if isinstance(source, SeparateExperts) else tensors
+
+
+def list_local_names(source: Any, tensors: Mapping[str, Any]) -> dict[str, list[str]]:
+    """Maps each name of `tensors`, from `list_source_tensors`, to its names in `list_model_tensors`."""
+    is_split = isinstance(source, SeparateExperts)
+    return {name: source.list_names(name, tensor) if is_split else [name] for name, tensor in tensors.items()}
 
 
 def find_site_group(model: Any) -> "ProcessGroup | None":

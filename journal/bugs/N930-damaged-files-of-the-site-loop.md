@@ -1,0 +1,20 @@
+# N930: the site loop offered a damaged update again
+
+**Found by** an independent test of clients, by a model.
+
+**Symptom.** A disk fault changed a saved update while the loop ran. The round dropped the site for it, and the next round committed 1,024 values that the site never trained.
+
+**Cause.** Each `submit` takes its digest from the file as it is then. The update's CRC was compared only after a restart, and the base and the residual had no check at all.
+
+**Fix.** Every copy in `state_directory` is compared with its CRC after it is used.
+
+| Copy | Checked | If it is damaged |
+|---|---|---|
+| An update, with and without its residual | Before each call of `submit` | It is discarded, and the site trains again |
+| The residual | Before its sum | It is discarded |
+| The base and the pending deltas | On the thread of the saves after a load, and again at `submit` if the delta is computed from them | `submit` or `load_result` raises |
+
+**Cost.** Three to six more reads of the shard in each round, mostly from the page cache. Training pauses for one of them, unless the start is staged in memory. They were not timed.
+Damage between that check and the digest of `submit` still passes.
+
+**Tests.** The four tests of damage in python/tests/test_site_loop_faults.py.

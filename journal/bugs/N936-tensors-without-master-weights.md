@@ -1,0 +1,13 @@
+# N936: a BF16 tensor without master weights kept a DeepSpeed site out of a float32 cluster
+
+**Found by** an independent test of clients, by a model.
+
+**Symptom.** BART under ZeRO 3 raised `LayoutMismatchError` for the buffer `final_logits_bias`. Any parameter without gradients did too.
+
+**Cause.** Only master weights are as wide as the cluster's tensors.
+
+**Fix.** Beside master weights, the loop rounds buffers and parameters without gradients as it loads them. It submits their change, or the base plus that, so the cluster's values keep their precision.
+
+**Cost.** None.
+
+**Test.** `test_deepspeed_engines_follow_each_load` in python/tests/test_site_loop_engines.py.
