@@ -121,13 +121,14 @@ def test_rounds_until_disk_full_counts_a_shared_file_system_once(cluster, worklo
     assert round_count < 2 * shutil.disk_usage(cluster.directory).free / (2 * workload.update_bytes)
 
 
-@pytest.mark.parametrize(("disk_results", "is_admitted"), [(5.2, False), (6.2, True)])
+@pytest.mark.parametrize(("disk_results", "is_admitted"), [(3.5, False), (4.2, True)])
 def test_admission_counts_the_copies_of_an_optimizers_base(
     start_cluster, tmp_path, disk_results, is_admitted
 ):
     workload = Workload(tmp_path / "updates", [1, 2], element_count=2_500_000)
-    options = {"aggregators": 2, "coordinators": 1, "disk_limit": int(6.3 * workload.update_bytes)}
-    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    # Without third copies, and with space for a round without an optimizer, the base stays on the first two.
+    options = {"aggregators": 2, "coordinators": 1, "disk_limit": int(7.3 * workload.update_bytes)}
+    cluster = start_cluster(workload.model_path, workload.sites, copies=2, **options)
     base = cluster.run_command("model", "publish", workload.model_path).expect_success()["round"]
     base = cluster.run_round(workload.paths, base=base, optimizer="adam")
     for _ in range(2):

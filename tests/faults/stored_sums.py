@@ -1,5 +1,6 @@
 """Inspects the aggregators' data directories, since a read would hide or repair a missing copy."""
 
+import collections
 import contextlib
 import hashlib
 import json
@@ -35,6 +36,21 @@ def list_copies(cluster: Cluster, round_number: int) -> list[dict]:
             with contextlib.suppress(FileNotFoundError, KeyError, ValueError):
                 copies.append({"node": node, **_read_copy(path)})
     return copies
+
+
+def count_copies(cluster: Cluster, nodes: Iterable[str] | None = None) -> dict[int, int]:
+    """Returns for each round on the disks of `nodes` how many of them have its rarest slice."""
+    holders = collections.defaultdict(set)
+    for node in cluster.list_nodes("aggregator") if nodes is None else nodes:
+        directory = cluster.get_data_directory(node)
+        # In this order, a file that moves to cold/ meanwhile is found at least once.
+        for path in (path for pattern in ("sums/*", "cold/*/*/*") for path in find_paths(directory, pattern)):
+            if match := _RESULT_PATH.fullmatch(str(path.relative_to(directory))):
+                holders[int(match["round"]), int(match["slice"]), match["kind"].lower()].add(node)
+    counts: dict[int, int] = {}
+    for (round_number, *_), names in holders.items():
+        counts[round_number] = min(counts.get(round_number, len(names)), len(names))
+    return counts
 
 
 def list_holder_pairs(cluster: Cluster, round_number: int) -> list[list[str]]:

@@ -156,6 +156,12 @@ class Cluster:
         assert self.wait_for_commit(round_number)["accepted"] == sorted(updates)
         return round_number
 
+    def publish_models(self, model: Path, round_count: int, **options: object) -> int:
+        """Commits `model` in `round_count` rounds, and returns the last one."""
+        for _ in range(round_count):
+            result = self.run_command("model", "publish", model, **options).expect_success()
+        return result["round"]
+
     def get_output_path(self, suffix: str = ".npy") -> Path:
         """Returns an unused path in an empty directory."""
         output_directory = tempfile.mkdtemp(prefix=f"{self.directory.name}-", dir=self.directory.parent)

@@ -56,6 +56,12 @@ class DiskImages:
             subprocess.run(command, check=True, capture_output=True)
             self._mount_image(node)
 
+    def bind_directory(self, image_node: str, node: str) -> None:
+        """Gives the stopped `node` an empty data directory on the image of `image_node`."""
+        (self.get_mount_point(image_node) / node).mkdir()
+        paths = [self._cluster.get_data_directory(image_node) / node, self._cluster.get_data_directory(node)]
+        subprocess.run([*self._enter_command, "mount", "--bind", *paths], check=True)
+
     def get_mount_point(self, node: str) -> Path:
         """Returns the path by which a process outside the namespace reaches the image of `node`."""
         path = Path(f"/proc/{self._holder.pid}/root{self._cluster.get_data_directory(node)}")

@@ -28,6 +28,14 @@ def generate_model(seed: int) -> Tensors:
     }
 
 
+def save_random_tensors(path: Path, **element_counts: int) -> Path:
+    generator = np.random.default_rng(0)
+    save_file(
+        {name: generator.standard_normal(count, np.float32) for name, count in element_counts.items()}, path
+    )
+    return path
+
+
 def save_models(directory: Path, models: Mapping[int, Tensors]) -> dict[int, Path]:
     paths = {site: directory / f"site-{site}.safetensors" for site in models}
     for site, path in paths.items():

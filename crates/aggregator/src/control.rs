@@ -15,7 +15,7 @@ use tokio::sync::watch;
 
 use crate::dispatch::update_state;
 use crate::node::{Node, State};
-use crate::resources::{count_available_disk_bytes, describe_resources, measure_usage};
+use crate::resources::{count_granted_disk_bytes, describe_resources, measure_usage};
 
 const RETRY_DURATION: Duration = Duration::from_secs(10);
 const REPORT_INTERVAL: Duration = Duration::from_millis(REPORT_INTERVAL_MS);
@@ -95,7 +95,7 @@ async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
         }
         sequence += 1;
         let report = update_state(node, |state| {
-            let disk_bytes = count_available_disk_bytes(state).saturating_sub(state.surplus_replica_bytes);
+            let disk_bytes = count_granted_disk_bytes(state).saturating_sub(state.surplus_replica_bytes);
             if let Some(round) = &mut state.round {
                 // The leader counts this space as free already.
                 let pending_bytes = state.index.count_hot_bytes(|name| state.retention.is_awaiting_head(name));
@@ -108,6 +108,7 @@ async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
                 sequence,
                 object_secret: node.downloads.get_root_secret(),
                 applied_version: state.cursor.version,
+                applied_serial: Some(state.cursor.serial),
                 sums: state.index.take_changes(is_complete),
                 is_starved: node.uploads.threads.is_starved(),
                 copied_bytes: node.copies.get_received_bytes(),
@@ -117,8 +118,9 @@ async fn send_reports(node: &Arc<Node>, holder: &Holder) -> Result<Infallible> {
         });
         // One attempt only: a report that waited out an election would be stale.
         is_complete = match node.control.call(&Request::Report(Box::new(report)), Duration::ZERO).await {
-            Ok(Response::Reported { is_resync_needed }) => {
-                node.state.lock().reported_at = Some(Instant::now());
+            Ok(Response::Reported { is_resync_needed, withheld_fraction }) => {
+                let state = &mut *node.state.lock();
+                (state.reported_at, state.withheld_fraction) = (Some(Instant::now()), withheld_fraction);
                 is_resync_needed
             }
             Ok(response) => return Err(build_response_error(&response)),
@@ -169,6 +171,7 @@ fn apply_assignment(node: &Node, state: &mut State, assignment: Assignment) {
         node.step_order.send_replace(assignment.step.map(Arc::new));
     }
     state.surplus_replica_bytes = assignment.surplus_replica_bytes;
+    state.priority_rounds = assignment.priority_rounds;
     if assignment.verification_id != 0 && state.index.cold.verification_id != Some(assignment.verification_id) {
         state.index.cold.verification_id = Some(assignment.verification_id);
         state.request_verification();

@@ -13,7 +13,7 @@ use shardfold_core::collect::Retention;
 use shardfold_core::error::{Error, ErrorCode};
 use shardfold_core::geometry::VectorSpec;
 use shardfold_core::identity::Revocations;
-use shardfold_core::ids::{RoundId, TimelineId};
+use shardfold_core::ids::{RoundId, RoundSet, TimelineId};
 use shardfold_core::protocol::assignment::{AssignmentCursor, HeldSum};
 use shardfold_core::protocol::report::FileSystem;
 use shardfold_core::step::StepOrder;
@@ -85,6 +85,9 @@ pub struct State {
     pub usage: Usage,
     /// The fold leaves this much disk space for copies, besides one for each of its own checkpoints.
     pub surplus_replica_bytes: u64,
+    /// As in `Response::Reported`.
+    pub withheld_fraction: f32,
+    pub priority_rounds: RoundSet,
     pub reported_at: Option<Instant>,
     pub quarantine: Quarantine,
     /// A directory that may have sums could not be listed.

@@ -74,15 +74,25 @@ pub fn measure_usage(node: &Node) -> io::Result<()> {
         disk_written_bytes,
     };
     // A slow reader keeps an evicted encoding on the disk, so none may take the space of the next round.
-    let spare_bytes = count_available_disk_bytes(&state).saturating_sub(state.usage.round_disk_bytes);
+    let spare_bytes = count_granted_disk_bytes(&state).saturating_sub(state.usage.round_disk_bytes);
+    let unused_bytes = unused_bytes - count_withheld_bytes(&state).min(unused_bytes);
     node.downloads.evict_encodings(unused_bytes.min(spare_bytes), |key| state.retention.is_kept_result(&key.name));
     Ok(())
 }
 
 /// The kept results are counted at each call, because the leader admits a round by the first report after a commit.
-pub fn count_available_disk_bytes(state: &State) -> u64 {
+fn count_available_disk_bytes(state: &State) -> u64 {
     let kept_bytes = state.index.count_hot_bytes(|name| state.retention.is_kept_result(name));
     state.usage.disk_capacity_bytes.saturating_sub(kept_bytes + state.quarantine.count_hot_bytes())
+}
+
+fn count_withheld_bytes(state: &State) -> u64 {
+    state.usage.file_system.map_or(0, |own| own.count_withheld_bytes(state.withheld_fraction))
+}
+
+/// Returns the available space, without what other aggregators of the file system may use of it.
+pub fn count_granted_disk_bytes(state: &State) -> u64 {
+    count_available_disk_bytes(state).saturating_sub(count_withheld_bytes(state))
 }
 
 pub fn describe_resources(node: &Node, state: &State) -> Resources {

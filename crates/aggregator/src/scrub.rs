@@ -258,7 +258,7 @@ pub async fn run_scrubber(node: Arc<Node>, mut unverified: UnverifiedSums) {
         let mut requests = unverified.requests.clone();
         let scrub_all = async {
             verify_stored_rounds(&node, unverified).await;
-            scrub_in_background(&node).await;
+            tokio::join!(scrub_in_background(&node), scrub_priority_rounds(&node));
         };
         tokio::select! {
             () = scrub_all => {}
@@ -274,12 +274,38 @@ pub async fn run_scrubber(node: Arc<Node>, mut unverified: UnverifiedSums) {
 async fn scrub_in_background(node: &Arc<Node>) {
     loop {
         tokio::time::sleep(CYCLE_PAUSE).await;
+        #[cfg(feature = "failpoints")]
+        let _ = tokio::task::spawn_blocking(|| fail::fail_point!("aggregator-before-scrub-cycle")).await;
         let hot_sums = list_sums(&node.state.lock());
         scrub_kept_results(node, hot_sums).await;
         for round in node.directory.cold.get_rounds().into_iter().rev().map(RoundId) {
             scrub_kept_results(node, list_cold_sums(node, round).await).await;
         }
     }
+}
+
+/// A cycle over a long history takes days, so the latest and the pinned rounds have one of their own. A round that commits
+/// meanwhile is read before the next pinned one.
+async fn scrub_priority_rounds(node: &Arc<Node>) {
+    let find_latest_round = || node.state.lock().priority_rounds.max();
+    loop {
+        tokio::time::sleep(CYCLE_PAUSE).await;
+        let rounds = node.state.lock().priority_rounds.clone();
+        let mut latest_round = rounds.max();
+        for round in rounds.into_iter().rev() {
+            scrub_kept_round(node, RoundId(round)).await;
+            if let Some(round) = find_latest_round().filter(|&round| latest_round.replace(round) != Some(round)) {
+                scrub_kept_round(node, RoundId(round)).await;
+            }
+        }
+    }
+}
+
+async fn scrub_kept_round(node: &Arc<Node>, round: RoundId) {
+    let mut sums = list_sums(&node.state.lock());
+    sums.retain(|stored| stored.sum.key.name.round == round && !stored.is_cold());
+    sums.extend(list_cold_sums(node, round).await);
+    scrub_kept_results(node, sums).await;
 }
 
 async fn scrub_kept_results(node: &Arc<Node>, sums: Vec<StoredSum>) {
@@ -376,9 +402,12 @@ async fn quarantine_sum(node: &Arc<Node>, stored: &StoredSum, error: io::Error, 
             }
         } else if state.retention.is_garbage(&key.name) || state.quarantine.has_file(path) {
             return;
+        } else if is_missing {
+            // The leader has had it deleted since its listing, or it has moved to `cold/`.
+            return;
         } else if !stored.is_cold() {
             // It has moved to `cold/` during the read, where a verification finds it.
-            if !is_missing && state.retention.is_unlisted_result(&key.name) {
+            if state.retention.is_unlisted_result(&key.name) {
                 handle_loss(state);
             }
             return;

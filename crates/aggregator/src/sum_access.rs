@@ -16,7 +16,7 @@ use crate::dispatch::update_state;
 use crate::download::origin::ResultSource;
 use crate::node::{Node, State};
 use crate::reply::build_overload_error;
-use crate::resources::count_available_disk_bytes;
+use crate::resources::count_granted_disk_bytes;
 use crate::scrub;
 use crate::store::{StoredSum, SumWriter};
 use crate::sum_sink::SumSink;
@@ -31,10 +31,11 @@ impl SumSource for Arc<Node> {
         };
         is_allowed.then(|| self.find_durable_sum(key)).flatten().ok_or_else(|| {
             let (name, SumKey { slice, name: sum_name }) = (&self.config.name, key);
-            Error::new(
-                ErrorCode::NotFound,
-                format!("{name} has no committed slice {slice} of round {}", sum_name.round),
-            )
+            let mut message = format!("{name} has no committed slice {slice} of round {}", sum_name.round);
+            if self.state.lock().index.cold.quarantined_keys.contains(&key) {
+                message += ", only a damaged file that counts again if it reads correctly";
+            }
+            Error::new(ErrorCode::NotFound, message)
         })
     }
 
@@ -131,7 +132,7 @@ impl SumSink for Arc<Node> {
     async fn admit_staged_sum(&self, key: SumKey) -> Result<u64> {
         let byte_count = self.retry_on_assignment(|| find_needed_bytes(&self.state.lock(), key)).await?;
         let free_bytes = self.directory.measure_free_bytes().unwrap_or(0);
-        let available_bytes = count_available_disk_bytes(&self.state.lock());
+        let available_bytes = count_granted_disk_bytes(&self.state.lock());
         // A staged sum may never be ordered, so it does not take the last of the space.
         if free_bytes.min(available_bytes) < 4 * byte_count {
             return Err(build_overload_error("disk space for staged sums"));

@@ -150,6 +150,7 @@ mod tests {
                 copies: vec![],
                 replicas: vec![],
                 surplus_replica_bytes: 0,
+                priority_rounds: RoundSet::new(),
                 verification_id: 0,
                 round_to_verify: None,
                 surplus_sums: vec![],

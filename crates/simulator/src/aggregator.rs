@@ -249,6 +249,7 @@ impl Simulation {
             holder,
             sequence: memory.sequence,
             applied_version: memory.cursor.version,
+            applied_serial: Some(memory.cursor.serial),
             sums: changes,
             is_starved: false,
             copied_bytes: memory.copied_bytes,
@@ -265,7 +266,8 @@ impl Simulation {
         self.call_leader(Process::Aggregator(index), get_identity(index), request, move |simulation, response| {
             let memory = &mut simulation.aggregators[index].memory;
             memory.is_reporting = false;
-            memory.reported_sums = (response == Some(Response::Reported { is_resync_needed: false })).then_some(sums);
+            memory.reported_sums =
+                matches!(response, Some(Response::Reported { is_resync_needed: false, .. })).then_some(sums);
             if memory.is_report_due {
                 simulation.send_report(index);
             }

@@ -83,6 +83,7 @@ impl Simulation {
                 holder: Holder { node, disk: backup.id, incarnation },
                 sequence: 1,
                 applied_version: Version(incarnation.0),
+                applied_serial: None,
                 sums: SumChanges { is_complete: true, added, ..SumChanges::default() },
                 resources: Resources { disk_available_bytes: u64::MAX, ..Resources::default() },
                 progress: None,

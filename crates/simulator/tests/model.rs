@@ -200,6 +200,7 @@ impl State {
                 byte_count: 1,
             };
             let report = AggregatorReport {
+                applied_serial: None,
                 object_secret: Default::default(),
                 copied_bytes: 0,
                 is_starved: false,

@@ -129,6 +129,11 @@ impl ClusterState {
         }
     }
 
+    /// Returns the rounds that have stored frozen tensors or files. They may be deleted.
+    pub(crate) fn collect_frozen_rounds(&self) -> RoundSet {
+        self.models.runs.keys().filter(|&&id| self.models.find_frozen_model(id).is_some()).map(|id| id.0).collect()
+    }
+
     /// Returns whether the round stores the frozen tensors or files of the current model, or of another kept round.
     pub(super) fn has_needed_frozen_tensors(&self, id: RoundId) -> bool {
         let is_needed =

@@ -2,6 +2,7 @@
 
 use super::Leader;
 use super::aggregators::Aggregator;
+use super::copies::collect_priority_rounds;
 use crate::cluster::{ClusterState, Round};
 use crate::ids::Version;
 use crate::protocol::assignment::{Assignment, AssignmentCursor, KeptResults, RoundAssignment};
@@ -50,9 +51,10 @@ impl Leader {
             copies: aggregator.copies.clone(),
             replicas: self.aggregators.list_replicas(aggregator),
             surplus_replica_bytes: self.aggregators.count_surplus_replica_bytes(aggregator),
+            priority_rounds: collect_priority_rounds(state),
             verification_id: aggregator.verification_id,
             round_to_verify: self.surplus.round_to_verify,
-            surplus_sums: aggregator.surplus_sums.clone(),
+            surplus_sums: aggregator.deletions.surplus_sums.clone(),
             replaced_sums: aggregator.replaced_sums.clone(),
         }
     }

@@ -1,25 +1,29 @@
 //! Whether the aggregators' disks and memory can hold a new round, and how many more.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Leader;
-use super::aggregators::{Aggregator, Liveness};
+use super::aggregators::{Aggregator, AggregatorIndex, Liveness};
 use super::placement::{Shares, SizedPlanner};
 use super::round_options::omit_stale_bases;
 use super::step::load_step_inputs;
 use crate::cluster::{Acceptance, ClusterState, Round};
 use crate::error::{Error, ErrorCode, Result};
-use crate::failure_domain::get_failure_domain;
-use crate::ids::SliceIndex;
+use crate::failure_domain::has_independent_pair;
+use crate::geometry::RoundKind;
+use crate::ids::{RoundId, SliceIndex};
+use crate::protocol::assignment::HeldSum;
 use crate::protocol::control::RoundOptions;
-use crate::protocol::report::{FileSystem, SUM_FILE_OVERHEAD_BYTES};
+use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
 use crate::slice_memory::{RoundSize, check_round_size, check_slice_limits, compute_slice_limit, compute_sum_limit};
 use crate::sum_name::{SumKey, SumKind, SumName};
+use crate::update_kind::ResultDtype;
 
 /// The disk space that one slice takes in one round.
 #[derive(Clone)]
 pub(super) struct SliceCosts {
+    pub slice_count: usize,
     /// The most on its owner: the result, the accepted checkpoint and the passes up to the next checkpoint.
     pub owner_bytes: u64,
     /// The most on its replica: the result, the accepted checkpoint and the next checkpoint.
@@ -67,6 +71,7 @@ impl SliceCosts {
             Some(*total_bytes)
         });
         Self {
+            slice_count: state.shards.len(),
             input_bytes: step_inputs.iter().flat_map(Acceptance::iterate_names).map(count_input_bytes).sum(),
             round_size: RoundSize {
                 site_count: round.invited.len(),
@@ -83,6 +88,22 @@ impl SliceCosts {
                 + geometry.get_output_range(0..geometry.lane_count).end / slice_count
                 + SUM_FILE_OVERHEAD_BYTES,
         }
+    }
+
+    pub fn get_step_base(&self) -> Option<RoundId> {
+        self.step_inputs.as_ref().map(|inputs| inputs.name.round)
+    }
+
+    /// Returns the most space that all slices and their replicas take together.
+    pub fn count_peak_bytes(&self) -> u64 {
+        let even_bytes = self.slice_count as u64 * (self.owner_bytes + self.replica_bytes);
+        self.uneven_slice_bytes.as_ref().map_or(even_bytes, |sizes| 2 * sizes.iter().sum::<u64>())
+    }
+
+    /// Returns the most space that one aggregator can need, which is that of owning every slice.
+    pub fn count_max_bytes(&self) -> u64 {
+        let even_bytes = self.slice_count as u64 * (self.owner_bytes + self.input_bytes);
+        self.uneven_slice_bytes.as_ref().map_or(even_bytes, |sizes| sizes.iter().sum())
     }
 
     /// Every slice is charged like the largest, but frozen slices can be far larger than the others. Returns the charge
@@ -137,19 +158,15 @@ impl Aggregator {
     /// Returns the disk space for a round, after the repairs that it is ordered to receive. It is unlimited until a
     /// report says otherwise.
     pub(super) fn get_available_bytes(&self) -> u64 {
-        let repair_bytes = self.count_ordered_repair_bytes();
-        self.resources
-            .as_ref()
-            .map_or(u64::MAX, |resources| resources.disk_available_bytes.saturating_sub(repair_bytes))
+        let repair_bytes = self.iterate_ordered_repairs().map(|sum| sum.byte_count + SUM_FILE_OVERHEAD_BYTES).sum();
+        self.get_free_bytes().map_or(u64::MAX, |free_bytes| free_bytes.saturating_sub(repair_bytes))
     }
 
     /// Includes the ordered third copies.
-    pub(super) fn count_ordered_repair_bytes(&self) -> u64 {
+    pub(super) fn iterate_ordered_repairs(&self) -> impl Iterator<Item = HeldSum> {
         let live_round = self.progress.as_ref().map(|progress| progress.round);
         let sums = self.copies.iter().map(|order| order.sum);
-        let repairs =
-            sums.filter(|sum| sum.key.name.kind != SumKind::Partial && Some(sum.key.name.round) != live_round);
-        repairs.map(|sum| sum.byte_count + SUM_FILE_OVERHEAD_BYTES).sum()
+        sums.filter(move |sum| sum.key.name.kind != SumKind::Partial && Some(sum.key.name.round) != live_round)
     }
 }
 
@@ -161,6 +178,19 @@ impl Leader {
             Liveness::Unknown => false,
             Liveness::Down => true,
         })
+    }
+
+    /// Returns whether some placement fits on the aggregators that are included, if they have this much free space.
+    pub(super) fn can_hold_round(
+        &self,
+        costs: &SliceCosts,
+        is_included: impl Fn(&Aggregator) -> bool,
+        get_free_bytes: impl Fn(AggregatorIndex) -> u64,
+    ) -> bool {
+        let mut shares = Shares::new(&self.aggregators, costs.clone(), is_included);
+        shares.set_free_bytes(get_free_bytes);
+        shares.can_hold_slices(costs.slice_count)
+            || SizedPlanner::new(&self.aggregators, &shares).is_some_and(|planner| planner.can_hold_slices())
     }
 
     /// Fails unless some placement of the slices and their replicas fits in memory and on the disks.
@@ -178,10 +208,7 @@ impl Leader {
             slice_count,
             iterate_included().map(|(_, entry)| (&entry.spec, entry.get_slice_limit(costs.round_size))),
         )?;
-        let shares = Shares::new(&self.aggregators, costs.clone(), is_included);
-        if shares.can_hold_slices(slice_count)
-            || SizedPlanner::new(&self.aggregators, &shares).is_some_and(|planner| planner.can_hold_slices())
-        {
+        if self.can_hold_round(&costs, is_included, |index| self.aggregators[index].get_available_bytes()) {
             return Ok(());
         }
         let [owner_bytes, replica_bytes] =
@@ -201,36 +228,41 @@ impl Leader {
         Err(Error::new(ErrorCode::DiskFull, message))
     }
 
+    /// Refuses a drain that would leave the live round without disk space. No command undoes a drain.
+    pub(super) fn check_drain(&self, state: &ClusterState, node: &str) -> Result<()> {
+        let Some(round) = state.get_live_round() else { return Ok(()) };
+        let (costs, get_free_bytes) =
+            (SliceCosts::new(state, round), |index| self.aggregators[index].get_available_bytes());
+        let is_remaining = |entry: &Aggregator| entry.can_store() && entry.spec.name != node;
+        let remaining = self.aggregators.iterate_entries().filter(|(_, entry)| is_remaining(entry));
+        // A round that lacks a failure domain waits for it without a limit.
+        if !has_independent_pair(remaining.map(|(_, entry)| &entry.spec))
+            || self.can_hold_round(&costs, is_remaining, get_free_bytes)
+            || !self.can_hold_round(&costs, Aggregator::can_store, get_free_bytes)
+        {
+            return Ok(());
+        }
+        let message = format!(
+            "the live round {} does not fit in the disk space and memory of the aggregators without {node}; first add \
+             one with `node add`, or wait for the round's end",
+            round.shape.round
+        );
+        Err(Error::new(ErrorCode::DiskFull, message))
+    }
+
     /// Returns how many more rounds like `round` fit on the disks with two copies if none is deleted, a live one included.
     pub(super) fn count_storable_rounds(&self, state: &ClusterState, round: &Round) -> u64 {
-        let working = self.aggregators.iterate_entries().filter(|(_, entry)| entry.can_store());
-        let get_file_system = |entry: &Aggregator| entry.resources.as_ref()?.file_system;
-        let mut claimed_bytes: BTreeMap<_, u128> = BTreeMap::new();
-        for file_system in working.clone().filter_map(|(_, entry)| get_file_system(entry)) {
-            *claimed_bytes.entry(file_system.id).or_default() += u128::from(file_system.claimed_bytes);
-        }
-        // Aggregators that claim more than their file system has free lack the excess in proportion to their claims.
-        let count_missing_bytes = |own: FileSystem| {
-            let excess_bytes = claimed_bytes[&own.id].saturating_sub(own.free_bytes.into());
-            excess_bytes.saturating_mul(own.claimed_bytes.into()).checked_div(claimed_bytes[&own.id])
-        };
-        let mut domain_bytes: BTreeMap<&str, u128> = BTreeMap::new();
-        for (index, aggregator) in working {
-            let surplus_bytes = self.replication.third_copies.counts.count_surplus_bytes(index);
-            let missing_bytes = get_file_system(aggregator).and_then(count_missing_bytes).unwrap_or(0);
-            *domain_bytes.entry(get_failure_domain(&aggregator.spec)).or_default() +=
-                u128::from(aggregator.get_available_bytes()).saturating_sub(missing_bytes) + u128::from(surplus_bytes);
-        }
-        let costs = SliceCosts::new(state, round);
+        let (domains, costs) = (self.list_domain_spaces(state), SliceCosts::new(state, round));
         let [owner_bytes, replica_bytes, result_bytes] = [costs.owner_bytes, costs.replica_bytes, costs.result_bytes]
             .map(|bytes| u128::from(bytes) * state.shards.len() as u128);
         let count_rounds = |bytes: u128, peak_bytes, kept_bytes| {
             // A merge before feature version 5 could leave no slices until the next opening.
             bytes.checked_sub(peak_bytes).map_or(0, |spare_bytes: u128| 1 + spare_bytes / u128::max(kept_bytes, 1))
         };
-        let total_bytes: u128 = domain_bytes.values().sum();
-        // One copy of every slice is outside the largest domain.
-        let other_bytes = total_bytes - domain_bytes.values().max().unwrap_or(&0);
+        let total_bytes: u128 = domains.iter().map(|domain| domain.count_free_bytes()).sum();
+        // One copy of every slice is outside each domain.
+        let other_sizes = domains.iter().map(|it| total_bytes - it.count_free_bytes() + u128::from(it.movable_bytes));
+        let other_bytes = other_sizes.min().unwrap_or(0);
         let count: u128 = count_rounds(total_bytes, owner_bytes + replica_bytes, 2 * result_bytes);
         count.min(count_rounds(other_bytes, replica_bytes, result_bytes)).min(u32::MAX.into()) as u64
     }
@@ -246,17 +278,31 @@ impl ClusterState {
         })
     }
 
-    /// Returns the schedule's next round, or else a round of all sites.
+    /// Returns the schedule's next round, or else a round of all sites like the last averaging round.
     pub(super) fn predict_round(&self) -> Round {
         let round = match &self.schedule {
             Some(schedule) => self.build_scheduled_round(&omit_stale_bases(schedule)),
-            None => self.build_round(&RoundOptions {
-                cutoff_ms: 1,
-                deadline_ms: 1,
-                min_sites: 1,
-                ..RoundOptions::default()
-            }),
+            None => self.build_usual_round(),
         };
         round.unwrap_or_else(|_| self.build_publish_round())
+    }
+
+    fn build_usual_round(&self) -> Result<Round> {
+        let plain = RoundOptions { cutoff_ms: 1, deadline_ms: 1, min_sites: 1, ..RoundOptions::default() };
+        let is_averaging = |round: &&Arc<Round>| round.shape.kind == RoundKind::Average && !round.invited.is_empty();
+        let Some(last) = self.rounds.values().rfind(is_averaging) else { return self.build_round(&plain) };
+        let options = RoundOptions {
+            base: last.base.and(self.get_latest_kept_round()).filter(|&base| self.has_current_model(base)),
+            optimizer: last.get_optimizer().cloned(),
+            update_dtype: last.update_rules.dtype,
+            result_dtype: if last.get_result_rounding().is_some() { ResultDtype::BF16 } else { ResultDtype::F32 },
+            ..plain.clone()
+        };
+        // The model may have changed since.
+        let mut round = self.build_round(&options).or_else(|_| self.build_round(&plain))?;
+        if round.invited == last.invited {
+            round.shape.groups.clone_from(&last.shape.groups);
+        }
+        Ok(round)
     }
 }

@@ -8,8 +8,10 @@ mod third;
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(super) use self::counts::CopyCounts;
-pub(super) use self::reserve::{Priority, collect_latest_rounds, split_by_priority};
+pub(super) use self::counts::{CopyCounts, Usage};
+pub(super) use self::reserve::{
+    Demand, Expiring, Priority, collect_latest_rounds, collect_priority_rounds, split_by_priority,
+};
 pub(super) use self::third::{ThirdCopies, count_expected_copies};
 use super::Leader;
 use super::aggregators::{
@@ -135,6 +137,12 @@ struct Planner<'a> {
     delivery_times: BTreeMap<AggregatorIndex, u64>,
     /// Each with the cause of its exclusion.
     stalled_aggregators: BTreeMap<AggregatorIndex, &'static str>,
+    counts: &'a CopyCounts,
+    /// The space of an even share of the predicted round.
+    next_round_bytes: u64,
+    /// For each aggregator, the space of the blocked repairs that it is to receive, and their number.
+    blocked_repairs: BTreeMap<AggregatorIndex, (u64, usize)>,
+    repair_demand: Demand,
 }
 
 impl Planner<'_> {
@@ -174,15 +182,83 @@ impl Planner<'_> {
         self.now - transfer.progressed_at >= OVERLOAD_TIMEOUT_MS && !self.aggregators.is_any_receiving()
     }
 
+    fn count_orders(&self, destination: AggregatorIndex) -> usize {
+        self.orders.get(&destination).map_or(0, Vec::len)
+    }
+
+    fn count_ordered_bytes(&self, destination: AggregatorIndex) -> u64 {
+        self.orders.get(&destination).into_iter().flatten().map(|it| it.sum.byte_count + SUM_FILE_OVERHEAD_BYTES).sum()
+    }
+
+    /// Returns whether `index` can take a sum of the live round for which it has no space reserved.
+    fn has_live_space(&self, index: AggregatorIndex, file_bytes: u64) -> bool {
+        let (aggregators, aggregator) = (self.aggregators, &self.aggregators[index]);
+        let round_size = aggregators.replica_plan.costs.as_ref().map(|costs| costs.round_size).unwrap_or_default();
+        let free_bytes = match self.is_awaiting_failover {
+            true => aggregators.count_spare_bytes(aggregator),
+            false => aggregators.count_unreserved_bytes(aggregator),
+        };
+        free_bytes >= (self.count_orders(index) as u64 + 1) * file_bytes
+            && aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit(round_size)
+    }
+
+    /// Returns the space that repairs leave on `index`: `reserved_bytes`, or that of the live round and its failover.
+    fn count_repair_reserve(&self, index: AggregatorIndex, reserved_bytes: u64) -> u64 {
+        reserved_bytes.max(2 * self.aggregators.count_reserved_bytes(&self.aggregators[index]))
+    }
+
+    /// The slice limit is for the live round's slices, and a repair adds none.
+    fn has_repair_memory(&self, index: AggregatorIndex) -> bool {
+        self.aggregators[index].sums.len() + self.count_orders(index) < self.aggregators[index].get_sum_limit()
+    }
+
+    fn has_repair_space(&self, index: AggregatorIndex, key: SumKey, file_bytes: u64, reserved_bytes: u64) -> bool {
+        let aggregator = &self.aggregators[index];
+        // A replaced file gives its space back.
+        let reserved_bytes =
+            self.count_repair_reserve(index, if aggregator.has_quarantined(key) { 0 } else { reserved_bytes });
+        let free_bytes = aggregator.get_free_bytes().unwrap_or(0).saturating_sub(reserved_bytes);
+        free_bytes >= file_bytes
+            && free_bytes - file_bytes >= self.count_ordered_bytes(index)
+            && self.has_repair_memory(index)
+    }
+
+    /// Demands the space of a repair on the disk that has the most, once its surplus copies are deleted.
+    fn record_blocked_repair(&mut self, key: SumKey, digest: Digest, file_bytes: u64, reserved_bytes: u64) {
+        let assess_disk = |&index: &AggregatorIndex| {
+            let (blocked_bytes, blocked_count) = self.blocked_repairs.get(&index).copied().unwrap_or_default();
+            if blocked_count >= IDLE_REPAIR_LIMIT
+                || !self.can_receive(index, key, digest)
+                || !self.has_repair_memory(index)
+            {
+                return None;
+            }
+            let needed_bytes = self.count_repair_reserve(index, reserved_bytes) + blocked_bytes + file_bytes;
+            let free_bytes = self.aggregators[index].get_free_bytes()?;
+            let count_spare_bytes = |usage| {
+                i128::from(free_bytes) + i128::from(self.counts.count_bytes(usage, index)) - i128::from(needed_bytes)
+            };
+            (count_spare_bytes(Usage::Stored) >= 0).then(|| (count_spare_bytes(Usage::Redundant), index, needed_bytes))
+        };
+        if let Some((_, index, needed_bytes)) = self.ring.iter().filter_map(assess_disk).max() {
+            let (blocked_bytes, blocked_count) = self.blocked_repairs.entry(index).or_default();
+            (*blocked_bytes, *blocked_count) = (*blocked_bytes + file_bytes, *blocked_count + 1);
+            self.repair_demand
+                .entry(index)
+                .and_modify(|bytes| *bytes = needed_bytes.max(*bytes))
+                .or_insert(needed_bytes);
+        }
+    }
+
     /// Orders one more copy of a sum that has too few.
     fn replicate_sum(&mut self, key: SumKey, digest: Digest, purpose: Purpose) {
         let aggregators = self.aggregators;
-        let (preferred, order_limit) = match purpose {
-            Purpose::LiveRound { preferred } => (preferred, usize::MAX),
-            Purpose::Repair { order_limit, .. } => (None, order_limit),
+        let order_limit = match purpose {
+            Purpose::LiveRound { .. } => usize::MAX,
+            Purpose::Repair { order_limit, .. } => order_limit,
         };
         let copies = aggregators.iterate_valid_copies(key, digest);
-        let get_rank = |holder: &Aggregator| (!holder.are_copies_counted(), holder.is_excluded());
+        let get_rank = |holder: &Aggregator| (!holder.is_copy_counted(key), holder.is_excluded());
         let Some(source) = copies.clone().min_by_key(|copy| get_rank(&aggregators[copy.holder])) else {
             return;
         };
@@ -200,41 +276,11 @@ impl Planner<'_> {
             self.stalled_aggregators.insert(suspect, "copies from it keep timing out");
         }
         if is_overdue || transfer.destinations.is_empty() {
-            let round_size = aggregators.replica_plan.costs.as_ref().map(|costs| costs.round_size).unwrap_or_default();
-            let is_candidate = |index: AggregatorIndex| {
-                let order_count = self.orders.get(&index).map_or(0, Vec::len);
-                if order_count >= order_limit {
-                    return false;
-                }
-                let ordered_bytes = (order_count as u64 + 1) * (source.byte_count + SUM_FILE_OVERHEAD_BYTES);
-                let aggregator = &aggregators[index];
-                let free_bytes = match purpose {
-                    Purpose::LiveRound { .. } if self.is_awaiting_failover => aggregators.count_spare_bytes(aggregator),
-                    Purpose::LiveRound { .. } => aggregators.count_unreserved_bytes(aggregator),
-                    // A drain must finish even if no further round commits, and a replaced file gives its space back.
-                    Purpose::Repair { .. }
-                        if aggregator.has_quarantined(key)
-                            || copies.clone().any(|copy| aggregators[copy.holder].is_draining) =>
-                    {
-                        aggregators.count_spare_bytes(aggregator)
-                    }
-                    Purpose::Repair { reserved_bytes, .. } => {
-                        aggregators.count_spare_bytes(aggregator).saturating_sub(reserved_bytes)
-                    }
-                };
-                // The slice limit is for the live round's slices, and a repair adds none.
-                let has_memory = match purpose {
-                    Purpose::LiveRound { .. } => {
-                        aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit(round_size)
-                    }
-                    Purpose::Repair { .. } => aggregator.sums.len() + order_count < aggregator.get_sum_limit(),
-                };
-                let has_space = free_bytes >= ordered_bytes && has_memory;
-                (Some(index) == preferred || has_space)
-                    && self.can_receive(index, key, digest)
-                    && !transfer.destinations.contains(&index)
-            };
-            let chosen = preferred.filter(|&index| is_candidate(index)).or_else(|| {
+            let file_bytes = source.byte_count + SUM_FILE_OVERHEAD_BYTES;
+            let is_eligible = |index| self.can_receive(index, key, digest) && !transfer.destinations.contains(&index);
+            let choose_destination = |has_space: &dyn Fn(AggregatorIndex) -> bool| {
+                let is_candidate =
+                    |index| self.count_orders(index) < order_limit && has_space(index) && is_eligible(index);
                 aggregators.choose_destination(
                     &self.ring,
                     source.holder,
@@ -242,7 +288,27 @@ impl Planner<'_> {
                     transfer.timeout_count,
                     is_candidate,
                 )
-            });
+            };
+            let chosen = match purpose {
+                Purpose::LiveRound { preferred } => (preferred.filter(|&index| is_eligible(index)))
+                    .or_else(|| choose_destination(&|index| self.has_live_space(index, file_bytes))),
+                Purpose::Repair { reserved_bytes, .. } => {
+                    // A drain must finish even if no further round commits.
+                    let is_drained = copies.clone().any(|copy| aggregators[copy.holder].is_draining);
+                    let reserved_bytes = if is_drained { 0 } else { reserved_bytes };
+                    let has_space =
+                        |index, reserved_bytes| self.has_repair_space(index, key, file_bytes, reserved_bytes);
+                    // It waits for a busy disk that keeps the space of a failover, or of the next round, if there is one.
+                    let mut reserves = [2 * self.next_round_bytes, self.next_round_bytes, reserved_bytes].into_iter();
+                    let reserve = reserves
+                        .find(|&bytes| self.ring.iter().any(|&index| has_space(index, bytes) && is_eligible(index)));
+                    let chosen = reserve.and_then(|bytes| choose_destination(&|index| has_space(index, bytes)));
+                    if reserve.is_none() && transfer.destinations.is_empty() {
+                        self.record_blocked_repair(key, digest, file_bytes, reserved_bytes);
+                    }
+                    chosen
+                }
+            };
             if let Some(destination) = chosen {
                 // The first destination stays, because its transfer may only be slow.
                 transfer.destinations.truncate(1);
@@ -257,14 +323,10 @@ impl Planner<'_> {
         }
     }
 
-    /// Orders a further copy of a replicated sum, as far as the repairs leave `destination` orders and space.
-    fn restore_copy(&mut self, destination: AggregatorIndex, key: SumKey, digest: Digest) {
-        let (aggregators, orders) = (self.aggregators, self.orders.get(&destination).map_or(&[][..], Vec::as_slice));
-        let copy = aggregators.iterate_valid_copies(key, digest).next();
-        let sizes = orders.iter().map(|order| order.sum.byte_count).chain(copy.map(|copy| copy.byte_count));
-        let ordered_bytes: u64 = sizes.map(|bytes| bytes + SUM_FILE_OVERHEAD_BYTES).sum();
-        if orders.len() < IDLE_REPAIR_LIMIT
-            && ordered_bytes <= aggregators.count_spare_bytes(&aggregators[destination])
+    /// Orders a further copy of a replicated sum, as far as the repairs leave `destination` orders.
+    fn plan_move(&mut self, destination: AggregatorIndex, key: SumKey, digest: Digest) {
+        if self.count_orders(destination) < IDLE_REPAIR_LIMIT
+            && self.can_receive(destination, key, digest)
             && !self.transfers.contains_key(&key)
         {
             self.add_order(destination, key, digest);
@@ -426,6 +488,10 @@ impl Leader {
             orders: BTreeMap::new(),
             delivery_times,
             stalled_aggregators: BTreeMap::new(),
+            counts: &replication.third_copies.counts,
+            next_round_bytes: replication.third_copies.reserve.count_next_round_bytes(),
+            blocked_repairs: BTreeMap::new(),
+            repair_demand: Demand::new(),
         };
         if let (Some(live), Some(round)) = (&self.live, state.get_live_round()) {
             live.iterate_inputs(round).for_each(|input| planner.plan_input_copies(input));
@@ -439,7 +505,7 @@ impl Leader {
         let order_limit = if self.live.is_some() { BUSY_REPAIR_LIMIT } else { IDLE_REPAIR_LIMIT };
         // A surplus copy stays until its round expires, and only a commit expires one. Repairs that took the space of the
         // next round would therefore block all rounds, even after the lost aggregator has returned.
-        let next_round_bytes = replication.third_copies.reserve.count_next_round_bytes();
+        let next_round_bytes = planner.next_round_bytes;
         let find_digest =
             |&key: &SumKey| (key, find_kept_digest(state, key).expect("repair_keys has only kept slices"));
         let mut running = Vec::from_iter(
@@ -468,16 +534,21 @@ impl Leader {
             (waiting_count, replication.next_scan_at) = (usize::MAX, planner.now + REPAIR_SCAN_INTERVAL_MS);
         }
         for (key, digest) in running.into_iter().chain(waiting.take(waiting_count)) {
-            let leaves_space = state.get_live_round().is_none() && expiring_rounds.contains(key.name.round.0);
-            let reserved_bytes = if leaves_space { next_round_bytes } else { 0 };
+            let reserved_bytes = if expiring_rounds.contains(key.name.round.0) { next_round_bytes } else { 0 };
             planner.replicate_sum(key, digest, Purpose::Repair { order_limit, reserved_bytes });
         }
-        for &(destination, key, digest) in &self.surplus.missing_copies {
-            planner.restore_copy(destination, key, digest);
+        for &(destination, key, digest) in &self.surplus.moves {
+            planner.plan_move(destination, key, digest);
         }
 
-        let Planner { transfers, mut orders, .. } = planner;
+        let Planner { transfers, mut orders, repair_demand, .. } = planner;
         replication.transfers = transfers;
+        // Most plans see only some repairs, so a demand lasts until it lapses or no slice lacks a copy.
+        let is_repaired = replication.repair_keys.is_empty() && cold.findings.is_empty();
+        if is_repaired || waiting_count == usize::MAX && !repair_demand.is_empty() {
+            let demand = Some(repair_demand).filter(|_| !is_repaired);
+            replication.third_copies.reserve.repair_demand.set_value(demand, self.clock.get_now());
+        }
         replication.third_copies.add_orders(aggregators, &mut orders, self.clock.get_now());
         for (index, aggregator) in aggregators.iterate_entries_mut() {
             aggregator.set_copies(orders.remove(&index).unwrap_or_default());

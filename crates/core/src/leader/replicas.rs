@@ -1,6 +1,6 @@
 //! Whether a sum has enough copies, and which aggregator gets the next one.
 
-use super::aggregators::{AggregatorIndex, Aggregators};
+use super::aggregators::{Aggregator, AggregatorIndex, Aggregators};
 use crate::digest::Digest;
 use crate::failure_domain::{are_independent, count_failure_domains, get_failure_domain, has_independent_pair};
 use crate::ids::SliceIndex;
@@ -10,44 +10,63 @@ use crate::sum_name::SumKey;
 /// An aggregator's replicas spread over this many others.
 const REPLICA_FANOUT: usize = 8;
 
+impl Aggregator {
+    /// Returns whether its reported copy of `key` can be relied on, though it may be draining.
+    fn is_copy_readable(&self, key: SumKey) -> bool {
+        self.are_copies_readable() && !self.is_deletion_pending(key)
+    }
+
+    /// Returns whether its reported copy of `key` counts. Every count of copies uses this.
+    pub(super) fn is_copy_counted(&self, key: SumKey) -> bool {
+        self.is_copy_readable(key) && !self.is_draining
+    }
+}
+
 impl Aggregators {
-    /// Returns the holders that are up and whose disks have not failed.
+    /// Returns the holders whose copies count, and the draining ones whose copies otherwise would.
     pub(super) fn iterate_readable_holders(
         &self,
         key: SumKey,
         digest: Digest,
     ) -> impl Iterator<Item = AggregatorIndex> {
-        self.iterate_valid_copies(key, digest)
-            .map(|copy| copy.holder)
-            .filter(|&index| self[index].are_copies_readable())
+        let holders = self.iterate_valid_copies(key, digest).map(|copy| copy.holder);
+        holders.filter(move |&index| self[index].is_copy_readable(key))
     }
 
-    fn iterate_counted_holders(&self, key: SumKey, digest: Digest) -> impl Iterator<Item = &NodeSpec> {
-        let holders = self.iterate_valid_copies(key, digest).map(|copy| &self[copy.holder]);
-        holders.filter(|holder| holder.are_copies_counted()).map(|holder| &holder.spec)
+    pub(super) fn iterate_counted_holders(
+        &self,
+        key: SumKey,
+        digest: Digest,
+    ) -> impl Iterator<Item = AggregatorIndex> + Clone {
+        let holders = self.iterate_valid_copies(key, digest).map(|copy| copy.holder);
+        holders.filter(move |&index| self[index].is_copy_counted(key))
+    }
+
+    fn iterate_counted_specs(&self, key: SumKey, digest: Digest) -> impl Iterator<Item = &NodeSpec> {
+        self.iterate_counted_holders(key, digest).map(|index| &self[index].spec)
     }
 
     pub(super) fn is_replicated(&self, key: SumKey, digest: Digest) -> bool {
-        has_independent_pair(self.iterate_counted_holders(key, digest))
+        has_independent_pair(self.iterate_counted_specs(key, digest))
     }
 
     /// Returns how many failure domains have a copy that counts, up to `MAX_COPY_COUNT`.
     pub(super) fn count_copy_domains(&self, key: SumKey, digest: Digest) -> usize {
-        count_failure_domains(self.iterate_counted_holders(key, digest), MAX_COPY_COUNT)
+        count_failure_domains(self.iterate_counted_specs(key, digest), MAX_COPY_COUNT)
     }
 
     /// Returns the first holder whose copy counts in each failure domain.
     pub(super) fn list_independent_holders(&self, key: SumKey, digest: Digest) -> Vec<AggregatorIndex> {
-        let mut holders = Vec::from_iter(self.iterate_valid_copies(key, digest).map(|copy| copy.holder));
-        holders.retain(|&index| self[index].are_copies_counted());
+        let mut holders = Vec::from_iter(self.iterate_counted_holders(key, digest));
         holders.sort_by_key(|&index| get_failure_domain(&self[index].spec));
         holders.dedup_by_key(|index| get_failure_domain(&self[*index].spec));
         holders
     }
 
-    /// Returns whether a copy on `destination` would be the first that counts in its failure domain.
+    /// Returns whether a copy on `destination` would count, as the first in its failure domain.
     pub(super) fn is_in_new_domain(&self, destination: AggregatorIndex, key: SumKey, digest: Digest) -> bool {
-        self.iterate_counted_holders(key, digest).all(|holder| are_independent(holder, &self[destination].spec))
+        !self[destination].is_deletion_pending(key)
+            && self.iterate_counted_specs(key, digest).all(|holder| are_independent(holder, &self[destination].spec))
     }
 
     /// Returns whether two failure domains have a working aggregator. Otherwise no sum can be accepted.

@@ -422,6 +422,7 @@ impl Leader {
             Request::AddNode(spec) => propose(Command::AddNode(spec.clone())),
             Request::DrainNode { node } => {
                 state.check_failure_domains(Some(node))?;
+                self.check_drain(state, node)?;
                 propose(Command::DrainNode { node: node.clone() })
             }
             Request::RemoveNode { node, force } => {
@@ -458,7 +459,9 @@ impl Leader {
                 let is_resync_needed = self.aggregators.apply_report(report, live_round, self.clock.get_now())?;
                 self.has_urgent_work |= self.aggregators.is_inventory_changed;
                 self.changed_topics.insert(Topic::Reports);
-                respond(Response::Reported { is_resync_needed })
+                let withheld_fraction =
+                    self.aggregators[self.aggregators.find_current(&report.holder)?].withheld_fraction;
+                respond(Response::Reported { is_resync_needed, withheld_fraction })
             }
             Request::PollAssignment { holder, cursor } => {
                 let aggregator = &self.aggregators[self.aggregators.find_current(holder)?];

@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use super::capacity::SliceCosts;
 use super::{Leader, ProposalId};
 use crate::cluster::{ClusterState, Command, Round};
 use crate::error::{Error, ErrorCode, Result};
@@ -77,25 +76,17 @@ pub(super) fn needs_disk_space(state: &ClusterState, error: &Error) -> bool {
 impl Leader {
     /// Fails unless `round` fits. The error is retryable while copies or old rounds are deleted, or slices move, to make it fit.
     pub(super) fn claim_capacity(&mut self, state: &ClusterState, round: &Round) -> Result<()> {
-        let (result, now) = (self.check_capacity(state, round), self.clock.get_now());
-        self.replication.third_copies.reserve.clear_refusal();
+        let result = self.check_capacity(state, round);
         self.update_copy_counts(state);
-        let is_reclaiming = result.as_ref().is_err_and(|error| self.can_reclaim_space(state, round, error));
-        if is_reclaiming {
-            self.replication.third_copies.reserve.record_refusal(&SliceCosts::new(state, round), now);
+        let delay = match &result {
+            Ok(()) => self
+                .is_failover_space_awaited(state, round)
+                .then_some("third copies are being deleted to free disk space"),
+            Err(error) => self.request_space(state, round, error),
+        };
+        if let Some(message) = delay {
+            return Err(Error::new(ErrorCode::Overloaded, message));
         }
-        if is_reclaiming || result.is_ok() && self.is_failover_space_awaited(state, round) {
-            return Err(Error::new(ErrorCode::Overloaded, "third copies are being deleted to free disk space"));
-        }
-        if result.as_ref().is_err_and(|error| needs_disk_space(state, error))
-            && self.request_moves_to_holders(state, round)
-        {
-            return Err(Error::new(
-                ErrorCode::Overloaded,
-                "slices are moving to the aggregators that hold the round's base",
-            ));
-        }
-        self.surplus.is_opening_refused |= result.as_ref().is_err_and(|error| needs_disk_space(state, error));
         match result {
             Err(error) if can_expiry_resolve(state, &error) => {
                 self.reader_pins.is_opening_blocked |= self.has_current_reports(state);

@@ -204,10 +204,12 @@ impl Leader {
     }
 
     fn count_tolerated_failures(&self, state: &ClusterState) -> Option<u32> {
-        let counts = &self.replication.third_copies.counts;
+        let (counts, rounds) = (&self.replication.third_copies.counts, collect_latest_rounds(state));
+        if !rounds.is_disjoint(self.cold.get_unchecked_rounds(&self.aggregators)) {
+            return None;
+        }
         // `None`, for a round that is not counted yet, is the minimum.
-        let domain_count =
-            collect_latest_rounds(state).iter().map(|id| counts.get_domain_count(RoundId(id))).min()??;
+        let domain_count = rounds.iter().map(|id| counts.get_domain_count(RoundId(id))).min()??;
         Some(domain_count.saturating_sub(1) as u32)
     }
 
@@ -228,7 +230,8 @@ impl Leader {
         if status.opening_error.as_ref().is_some_and(|error| error.code == ErrorCode::DiskFull) {
             return Some(0);
         }
-        let count = self.aggregators.can_replicate().then(|| self.count_storable_rounds(state, round))?;
+        let is_known = self.aggregators.can_replicate() && self.cold.are_counts_current(&self.aggregators);
+        let count = is_known.then(|| self.count_storable_rounds(state, round))?;
         let expirable_count = state.list_expirable_rounds(1, |_| true).len() as u64;
         // A round is deleted only after its successor has committed.
         let total_count = state.count_kept_rounds() + count;

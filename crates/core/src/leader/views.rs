@@ -217,7 +217,10 @@ impl Leader {
                 let mut holders: Vec<_> =
                     self.aggregators.iterate_valid_copies(key, digest).map(|c| c.holder).collect();
                 // No holder tells the reader that the slice is lost, but a copy may be missing from the reports.
-                let may_hold = |index: &AggregatorIndex| !self.aggregators[*index].has_reported_round(id);
+                // A quarantined file may read correctly again.
+                let may_hold = |&index: &AggregatorIndex| {
+                    !self.aggregators[index].has_reported_round(id) || self.aggregators[index].has_quarantined(key)
+                };
                 let is_unreported = holders.is_empty();
                 if is_unreported {
                     let names = recorded.holders.iter().map(|&index| &manifest.holders[index as usize].node);

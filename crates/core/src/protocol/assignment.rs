@@ -44,6 +44,9 @@ pub struct Assignment {
     pub replicas: Vec<Replica>,
     /// The disk space for the replicas that this aggregator receives beyond one for each slice that it owns.
     pub surplus_replica_bytes: u64,
+    /// The kept rounds that the background scrub reads most often.
+    #[serde(default)]
+    pub priority_rounds: RoundSet,
     /// Each new value other than 0 makes the aggregator verify all its sums again.
     #[serde(default)]
     pub verification_id: u64,

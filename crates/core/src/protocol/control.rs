@@ -341,6 +341,9 @@ pub enum Response {
     /// `is_resync_needed`: the leader lacks the previous report, so the next one must be complete.
     Reported {
         is_resync_needed: bool,
+        /// The part of its `FileSystem::claimed_bytes` that the aggregator leaves to others on that file system.
+        #[serde(default)]
+        withheld_fraction: f32,
     },
     Assignment(Box<Assignment>),
 }

@@ -24,6 +24,9 @@ pub struct AggregatorReport {
     pub sequence: u64,
     /// The applied assignment's version. No listed sum is deleted by an assignment up to that version.
     pub applied_version: Version,
+    /// The applied assignment's serial. Releases before 0.8.0 send none.
+    #[serde(default)]
+    pub applied_serial: Option<u64>,
     pub sums: SumChanges,
     pub resources: Resources,
     /// The bytes of copies that this process has received. Sent bytes prove nothing, because they may never arrive.
@@ -112,6 +115,13 @@ pub struct FileSystem {
     pub free_bytes: u64,
     /// The part of `free_bytes` that `disk_available_bytes` includes.
     pub claimed_bytes: u64,
+}
+
+impl FileSystem {
+    /// `withheld_fraction` is from `Response::Reported`.
+    pub fn count_withheld_bytes(&self, withheld_fraction: f32) -> u64 {
+        (self.claimed_bytes as f64 * f64::from(withheld_fraction)) as u64
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

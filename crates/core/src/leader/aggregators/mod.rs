@@ -1,5 +1,7 @@
 //! What the leader knows about each aggregator, and which sums they hold.
 
+mod deletions;
+mod file_systems;
 mod liveness;
 mod reports;
 mod speed;
@@ -26,7 +28,7 @@ use crate::settings::{NodeRole, NodeSpec};
 use crate::sum_name::{SumKey, SumName};
 
 /// Stays valid for the leader's lifetime, also after the node is removed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct AggregatorIndex(pub usize);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -67,6 +69,8 @@ pub(super) struct Aggregator {
     removal_expires_at: u64,
     pub applied_version: Version,
     pub resources: Option<Resources>,
+    /// As in `Response::Reported`.
+    pub withheld_fraction: f32,
     pub object_secret: Option<Secret>,
     copied_bytes: u64,
     /// When it last reported further `copied_bytes`, an ordered copy or a sum of the live round.
@@ -99,7 +103,7 @@ pub(super) struct Aggregator {
     pub replica_count: usize,
 
     pub copies: Vec<CopyOrder>,
-    pub surplus_sums: Vec<SumKey>,
+    pub deletions: deletions::Deletions,
     /// In ascending order.
     pub replaced_sums: Vec<SumKey>,
     pub serial: u64,
@@ -187,11 +191,6 @@ impl Aggregator {
         self.copies = copies;
     }
 
-    pub fn set_surplus_sums(&mut self, keys: Vec<SumKey>) {
-        self.is_assignment_changed |= self.surplus_sums != keys;
-        self.surplus_sums = keys;
-    }
-
     pub fn set_replaced_sums(&mut self, keys: Vec<SumKey>) {
         self.is_assignment_changed |= self.replaced_sums != keys;
         self.replaced_sums = keys;
@@ -229,6 +228,8 @@ pub(super) struct Aggregators {
     pub is_inventory_changed: bool,
     /// The decisions about aggregators since the last tick, with their causes.
     pub log_messages: Vec<String>,
+    /// When the free space of shared file systems was last divided.
+    divided_at: u64,
     seed: u64,
 }
 

@@ -1,11 +1,18 @@
 //! Applies the aggregators' reports.
 
-use super::{AggregatorIndex, Aggregators, Liveness, SumCopy};
+use super::{Aggregator, AggregatorIndex, Aggregators, Liveness, SumCopy};
 use crate::error::Result;
 use crate::ids::{RoundId, Version};
 use crate::protocol::assignment::HeldSum;
 use crate::protocol::report::{AggregatorReport, SumChanges};
 use crate::sum_name::SumKey;
+
+impl Aggregator {
+    /// Returns all that a report can change about the use of its disk and its copies.
+    fn get_condition(&self) -> (Liveness, [bool; 3]) {
+        (self.liveness, [self.can_store(), self.are_copies_readable(), self.are_copies_counted()])
+    }
+}
 
 impl Aggregators {
     pub(super) fn clear_reports(&mut self, index: AggregatorIndex) {
@@ -13,6 +20,8 @@ impl Aggregators {
         let entry = &mut self[index];
         (entry.sequence, entry.has_complete_inventory, entry.progress) = (None, false, None);
         (entry.applied_version, entry.is_assignment_changed) = (Version::default(), true);
+        // No assignment of this incarnation reaches the next one.
+        entry.deletions = Default::default();
         if entry.is_up() {
             entry.liveness = Liveness::Unknown;
         }
@@ -26,7 +35,7 @@ impl Aggregators {
             return Ok(!entry.has_complete_inventory);
         }
         let is_consecutive = entry.has_complete_inventory && entry.sequence == Some(report.sequence.wrapping_sub(1));
-        let previous = (entry.liveness, entry.can_store());
+        let previous = entry.get_condition();
         if entry.liveness == Liveness::Down {
             entry.responsive_since = now;
             entry.return_count += u32::from(entry.slices.is_empty());
@@ -52,9 +61,11 @@ impl Aggregators {
         }
         self.is_inventory_changed |= entry.applied_version != report.applied_version;
         entry.applied_version = report.applied_version;
-        if previous != (entry.liveness, entry.can_store()) {
+        let is_changed = previous != entry.get_condition();
+        if is_changed {
             self.mark_sums_changed(index);
         }
+        self.divide_file_systems(is_changed, now);
         let entry = &mut self[index];
         // Copies may wait for a disk that stores other sums. The check of a cold round also adds sums, but stores none.
         let is_stored =
@@ -65,6 +76,7 @@ impl Aggregators {
         }
         if entry.has_complete_inventory {
             self.apply_sum_changes(index, &report.sums);
+            self.confirm_deletions(index, report.applied_serial);
         }
         Ok(!self[index].has_complete_inventory)
     }

@@ -20,12 +20,13 @@ impl Aggregators {
     /// Makes every aggregator other than `leaving` verify its sums.
     pub fn request_verification(&mut self, leaving: Option<AggregatorIndex>) {
         let first_id = self.seed | 1;
-        for (_, entry) in self.iterate_entries_mut().filter(|(index, _)| Some(*index) != leaving) {
+        for index in Vec::from_iter(self.iterate_entries().map(|(index, _)| index).filter(|&it| Some(it) != leaving)) {
+            // The verified sums must stay.
+            self.set_surplus_sums(index, Vec::new());
+            let entry = &mut self[index];
             // IDs are odd, and each leader starts at a random one.
             entry.verification_id =
                 if entry.verification_id == 0 { first_id } else { entry.verification_id.wrapping_add(2) };
-            // The verified sums must stay.
-            entry.surplus_sums.clear();
             entry.is_assignment_changed = true;
         }
         self.is_inventory_changed = true;

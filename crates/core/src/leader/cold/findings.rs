@@ -6,7 +6,6 @@ use crate::cluster::Acceptance;
 use crate::ids::RoundSet;
 use crate::leader::aggregators::{AggregatorIndex, Aggregators};
 use crate::leader::copies::{CopyCounts, iterate_digests};
-use crate::leader::surplus::list_missing_copies;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::leader) enum Finding {
@@ -25,8 +24,6 @@ pub(in crate::leader) enum Finding {
 #[derive(Default)]
 pub(in crate::leader) struct Findings {
     rounds: BTreeMap<Finding, RoundSet>,
-    /// The rounds without the copy of a holder that their manifest names, which is no fault.
-    pub misplaced_rounds: RoundSet,
 }
 
 impl Findings {
@@ -52,7 +49,6 @@ impl Findings {
     }
 
     pub(super) fn remove_rounds(&mut self, removed: &RoundSet) {
-        self.misplaced_rounds -= removed;
         self.rounds.retain(|_, rounds| {
             *rounds -= removed;
             !rounds.is_empty()
@@ -70,9 +66,6 @@ impl Findings {
         let rounds = manifests.iter().map(|manifest| manifest.name.round.0).collect();
         self.remove_rounds(&rounds);
         for manifest in manifests {
-            if !list_missing_copies(&manifest, aggregators).is_empty() {
-                self.misplaced_rounds.insert(manifest.name.round.0);
-            }
             for finding in check_round(&manifest, aggregators) {
                 self.rounds.entry(finding).or_default().insert(manifest.name.round.0);
             }

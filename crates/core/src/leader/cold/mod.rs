@@ -15,9 +15,8 @@ pub use prefetch::list_requested_cold_rounds;
 use reads::ColdReads;
 
 use super::Leader;
-use super::aggregators::{AggregatorIndex, Aggregators};
-use super::copies::{CopyCounts, ThirdCopies, iterate_digests};
-use super::surplus::has_misplaced_copies;
+use super::aggregators::{Aggregator, AggregatorIndex, Aggregators};
+use super::copies::{CopyCounts, ThirdCopies, collect_priority_rounds, iterate_digests};
 use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
 use crate::error::{Error, ErrorCode, Result};
@@ -59,9 +58,10 @@ impl Batch {
         let is_overdue = now >= self.loaded_at + BATCH_TIMEOUT_MS;
         let rounds: RoundSet = self.manifests.iter().map(|manifest| manifest.name.round.0).collect();
         let mut entries = aggregators.iterate_entries().map(|(_, entry)| entry).filter(|entry| entry.is_up());
-        !rounds.is_empty()
-            && entries
-                .all(|entry| rounds.is_subset(&entry.cold.indexed_rounds) || is_overdue && entry.has_disk_failed())
+        let has_reported = |entry: &Aggregator| {
+            rounds.is_subset(&entry.cold.indexed_rounds) && !aggregators.may_follow_earlier_leader(entry)
+        };
+        !rounds.is_empty() && entries.all(|entry| has_reported(entry) || is_overdue && entry.has_disk_failed())
     }
 }
 
@@ -76,10 +76,12 @@ pub(super) struct ColdMonitor {
     /// The cold kept rounds at the last `sync_rounds`.
     kept: RoundSet,
     unchecked: RoundSet,
+    /// `unchecked` has rounds whose counts precede a change of the fingerprint, or that have none.
+    has_outdated_counts: bool,
     /// The fingerprint to which `unchecked` and `findings` refer.
     fingerprint: u64,
     /// The last fingerprint with which every round was replicated, and those rounds. An aggregator that was only late
-    /// restores it.
+    /// restores it. A round leaves it when it is listed under another fingerprint, which any count or change of it needs.
     replicated: Option<(u64, RoundSet)>,
     check_batch: Batch,
     repair_batch: Batch,
@@ -92,12 +94,13 @@ pub(super) struct ColdMonitor {
     next_third_copy_batch_at: u64,
     /// The round that the aggregators verify before a deletion.
     verified_batch: Batch,
+    is_verified_batch_reported: bool,
     /// The base of the live round.
     base: Option<Acceptance>,
 }
 
 /// Hashes all that decides which copies of kept rounds exist and count.
-fn compute_fingerprint(aggregators: &Aggregators) -> u64 {
+pub(super) fn compute_fingerprint(aggregators: &Aggregators) -> u64 {
     let mut hasher = DefaultHasher::new();
     for (_, entry) in aggregators.iterate_entries().filter(|(_, entry)| entry.is_up()) {
         (&entry.holder, entry.is_draining, entry.has_disk_failed()).hash(&mut hasher);
@@ -125,17 +128,29 @@ impl ColdMonitor {
         if self.is_third_copy_batch_reported { &self.third_copy_batch.manifests } else { &[] }
     }
 
+    /// Returns the manifest of the round to verify, once the aggregators have reported it.
     pub fn find_verified_manifest(&self, round: RoundId) -> Option<&Acceptance> {
-        self.verified_batch.manifests.iter().find(|manifest| manifest.name.round == round)
+        self.verified_batch.manifests.iter().find(|it| self.is_verified_batch_reported && it.name.round == round)
     }
 
-    pub fn get_repair_batch(&self) -> &[Acceptance] {
-        &self.repair_batch.manifests
+    pub fn count_verified_round(&mut self, aggregators: &Aggregators, counts: &mut CopyCounts) {
+        if self.is_verified_batch_reported {
+            self.findings.check_rounds(self.verified_batch.manifests.clone(), aggregators, counts);
+        }
     }
 
-    /// Returns how many rounds have copies that are unknown.
+    /// Returns the rounds whose copies are unknown.
+    pub fn get_unchecked_rounds(&self, aggregators: &Aggregators) -> &RoundSet {
+        if self.fingerprint == compute_fingerprint(aggregators) { &self.unchecked } else { &self.kept }
+    }
+
     pub fn count_unchecked_rounds(&self, aggregators: &Aggregators) -> u64 {
-        if self.fingerprint == compute_fingerprint(aggregators) { self.unchecked.len() } else { self.kept.len() }
+        self.get_unchecked_rounds(aggregators).len()
+    }
+
+    /// Returns whether `CopyCounts` is current. A round that is unchecked only since its eviction keeps its last count.
+    pub fn are_counts_current(&self, aggregators: &Aggregators) -> bool {
+        self.kept.is_empty() || !self.has_outdated_counts && self.fingerprint == compute_fingerprint(aggregators)
     }
 
     pub fn describe_unchecked_rounds(&self, aggregators: &Aggregators) -> Option<String> {
@@ -193,8 +208,13 @@ impl ColdMonitor {
 
     fn advance_check(&mut self, state: &ClusterState, aggregators: &Aggregators, counts: &mut CopyCounts, now: u64) {
         let fingerprint = compute_fingerprint(aggregators);
+        if let Some((replicated, rounds)) = &mut self.replicated
+            && [self.fingerprint, fingerprint] != [*replicated; 2]
+        {
+            *rounds -= RoundSet::from_iter(self.listed_results.iter().map(|name| name.round.0));
+        }
         if std::mem::replace(&mut self.fingerprint, fingerprint) != fingerprint {
-            self.findings = Findings::default();
+            (self.findings, self.has_outdated_counts) = (Findings::default(), true);
             if let Some((_, rounds)) = self.replicated.as_ref().filter(|(replicated, _)| *replicated == fingerprint) {
                 self.unchecked = &self.kept - rounds;
             } else {
@@ -206,6 +226,7 @@ impl ColdMonitor {
             let manifests = std::mem::take(&mut self.check_batch.manifests);
             self.unchecked -= self.findings.check_rounds(manifests, aggregators, counts);
         }
+        self.has_outdated_counts &= !self.unchecked.is_empty();
         if self.unchecked.is_empty() && self.findings.is_empty() {
             self.replicated = Some((fingerprint, self.kept.clone()));
         } else {
@@ -213,46 +234,40 @@ impl ColdMonitor {
         }
         if self.check_batch.manifests.is_empty() {
             if !self.unchecked.is_empty() {
-                self.check_batch.load_next(state, &self.unchecked, now);
+                let (urgent, position) = (collect_priority_rounds(state) & &self.unchecked, self.check_batch.position);
+                self.check_batch.load_next(state, if urgent.is_empty() { &self.unchecked } else { &urgent }, now);
+                // The check of the other rounds continues where it was.
+                if !urgent.is_empty() {
+                    self.check_batch.position = position;
+                }
             } else if now >= self.check_batch.loaded_at + RECHECK_INTERVAL_MS {
                 self.check_batch.load_next(state, &self.kept, now);
             }
         }
     }
 
-    /// With `deletes_surplus`, the batches also list the rounds that have surplus copies.
-    fn advance_repair(
-        &mut self,
-        state: &ClusterState,
-        aggregators: &Aggregators,
-        counts: &mut CopyCounts,
-        deletes_surplus: bool,
-        now: u64,
-    ) {
+    fn advance_repair(&mut self, state: &ClusterState, aggregators: &Aggregators, counts: &mut CopyCounts, now: u64) {
         let batch = &mut self.repair_batch;
         let is_repairable = |&(key, digest): &(SumKey, Digest)| {
             !aggregators.is_replicated(key, digest) && aggregators.iterate_valid_copies(key, digest).next().is_some()
         };
         let mut orders = aggregators.iterate_entries().flat_map(|(_, entry)| &entry.copies);
         let is_reported = batch.is_reported(aggregators, now);
-        if !is_reported || orders.any(|order| self.kept.contains(order.sum.key.name.round.0)) {
+        if !is_reported
+            || orders.any(|order| batch.manifests.iter().any(|it| it.name.round == order.sum.key.name.round))
+        {
             self.repair_idle_since = now;
         }
         self.repairs.retain(|slice| is_reported && is_repairable(slice));
         if is_reported && self.repairs.is_empty() {
             self.repairs.extend(batch.manifests.iter().flat_map(iterate_digests).filter(is_repairable));
         }
-        let has_surplus = |manifest| deletes_surplus && has_misplaced_copies(manifest, aggregators);
-        let is_finished = self.repairs.is_empty() && !batch.manifests.iter().any(has_surplus);
-        if is_reported && (is_finished || now >= self.repair_idle_since + BATCH_TIMEOUT_MS) {
+        if is_reported && (self.repairs.is_empty() || now >= self.repair_idle_since + BATCH_TIMEOUT_MS) {
             (self.repairs, self.repair_idle_since) = (Vec::new(), now);
             self.findings.check_rounds(std::mem::take(&mut batch.manifests), aggregators, counts);
         }
         if batch.manifests.is_empty() && aggregators.can_replicate() {
-            let mut rounds = self.findings.collect_rounds(|finding| finding == Finding::Repairable);
-            if deletes_surplus {
-                rounds |= (counts.collect_surplus_rounds(|_| true) & &self.kept) | &self.findings.misplaced_rounds;
-            }
+            let rounds = self.findings.collect_rounds(|finding| finding == Finding::Repairable);
             batch.load_next(state, &rounds, now);
         }
     }
@@ -290,12 +305,11 @@ impl ColdMonitor {
         round: Option<RoundId>,
         now: u64,
     ) {
+        self.is_verified_batch_reported = self.verified_batch.is_reported(aggregators, now);
+        self.count_verified_round(aggregators, counts);
         let (batch, round) = (&mut self.verified_batch, round.filter(|round| self.kept.contains(round.0)));
-        if batch.is_reported(aggregators, now) {
-            counts.count_rounds(&batch.manifests, aggregators);
-        }
         if batch.manifests.first().map(|manifest| manifest.name.round) != round {
-            *batch = Batch::default();
+            (*batch, self.is_verified_batch_reported) = Default::default();
             batch.load_next(state, &round.iter().map(|round| round.0).collect(), now);
         }
     }
@@ -309,7 +323,7 @@ impl Leader {
         // An aggregator whose sums are unknown probably still has them.
         if !aggregators.is_any_unknown() {
             cold.advance_check(state, aggregators, &mut third_copies.counts, now);
-            cold.advance_repair(state, aggregators, &mut third_copies.counts, self.surplus.is_running, now);
+            cold.advance_repair(state, aggregators, &mut third_copies.counts, now);
             cold.advance_third_copies(state, aggregators, third_copies, now);
             cold.list_round_to_verify(state, aggregators, &mut third_copies.counts, self.surplus.round_to_verify, now);
         }

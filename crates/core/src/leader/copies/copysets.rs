@@ -41,10 +41,6 @@ impl Loads {
         Self { entries, ascending }
     }
 
-    fn get_count(&self, index: AggregatorIndex) -> usize {
-        self.entries.get(&index).map_or(0, |&(count, _)| count as usize)
-    }
-
     /// Returns the count minus the quota.
     fn get_load(&self, index: AggregatorIndex) -> isize {
         self.entries.get(&index).map_or(0, |(count, quota)| count - quota)
@@ -66,8 +62,7 @@ impl Loads {
 pub(super) trait Destinations {
     /// Returns an aggregator that gets the copy of `slice` whatever the copysets are.
     fn find_required(&self, slice: usize) -> Option<AggregatorIndex>;
-    /// `held_count` is how many slices of the sum `index` has or gets already.
-    fn can_receive(&self, index: AggregatorIndex, slice: usize, held_count: usize) -> bool;
+    fn can_receive(&self, index: AggregatorIndex, slice: usize) -> bool;
     fn add_copy(&mut self, index: AggregatorIndex, slice: usize);
 }
 
@@ -108,7 +103,7 @@ impl Copysets {
         let mut remaining = Vec::from_iter(pairs);
         for may_differ in [false, true] {
             remaining.retain(|&(slice, pair @ [first, second])| {
-                let can_receive = |&index: &_| destinations.can_receive(index, slice, loads.get_count(index));
+                let can_receive = |&index: &_| destinations.can_receive(index, slice);
                 let chosen = if may_differ {
                     self.choose_third_holder(pair, &partners, &loads, can_receive)
                 } else {

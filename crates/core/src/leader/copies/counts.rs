@@ -1,4 +1,4 @@
-//! How many failure domains hold each kept round, and how much space its surplus copies take.
+//! How many failure domains hold each kept round, and how much space its copies take on each aggregator.
 //!
 //! A hot round is counted after each change of its copies, and a cold round at its eviction and at each check.
 
@@ -6,18 +6,30 @@ use std::collections::BTreeMap;
 
 use super::iterate_digests;
 use crate::cluster::{Acceptance, ClusterState};
+use crate::failure_domain::get_failure_domain;
 use crate::ids::{RoundId, RoundSet};
 use crate::leader::aggregators::{AggregatorIndex, Aggregators};
-use crate::leader::surplus::list_surplus_copies;
-use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
+use crate::leader::surplus::{SliceHolders, iterate_slice_holders};
 use crate::settings::{MAX_COPY_COUNT, MIN_COPY_COUNT};
+
+/// Selects some of an aggregator's copies of the replicated slices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::leader) enum Usage {
+    Stored,
+    /// Each slice could do without any one of these.
+    Redundant,
+    /// Each slice can do without all of these.
+    Surplus,
+    /// Those of the rounds of which its failure domain has every slice.
+    Complete,
+}
 
 #[derive(Default)]
 pub(in crate::leader) struct CopyCounts {
     /// By the fewest failure domains that hold one of their slices.
     rounds: [RoundSet; MAX_COPY_COUNT + 1],
-    /// The rounds whose surplus copies take this many bytes on this aggregator. Most rounds have equal sizes.
-    surplus_rounds: BTreeMap<(AggregatorIndex, u64), RoundSet>,
+    /// The rounds whose copies take this many bytes on this aggregator. Most rounds have equal sizes.
+    usages: BTreeMap<(Usage, AggregatorIndex, u64), RoundSet>,
     /// The rounds whose copies have changed while they were hot, and that are not counted again yet.
     changed_rounds: RoundSet,
 }
@@ -37,18 +49,22 @@ impl CopyCounts {
         self.rounds[..domain_count].iter().map(RoundSet::len).sum()
     }
 
+    fn iterate_usages(&self, usage: Usage, holder: AggregatorIndex) -> impl Iterator<Item = (u64, &RoundSet)> {
+        self.usages.range((usage, holder, 0)..=(usage, holder, u64::MAX)).map(|(key, rounds)| (key.2, rounds))
+    }
+
+    /// Returns the rounds in which one of `holders` has a copy with `usage`.
+    pub fn collect_rounds(&self, usage: Usage, holders: impl IntoIterator<Item = AggregatorIndex>) -> RoundSet {
+        let entries = holders.into_iter().flat_map(|holder| self.iterate_usages(usage, holder));
+        entries.fold(RoundSet::new(), |union, (_, rounds)| union | rounds)
+    }
+
+    pub fn count_bytes(&self, usage: Usage, holder: AggregatorIndex) -> u64 {
+        self.iterate_usages(usage, holder).map(|(byte_count, rounds)| byte_count * rounds.len()).sum()
+    }
+
     pub fn has_surplus_copies(&self) -> bool {
-        !self.surplus_rounds.is_empty()
-    }
-
-    pub fn collect_surplus_rounds(&self, is_selected: impl Fn(AggregatorIndex) -> bool) -> RoundSet {
-        let selected = self.surplus_rounds.iter().filter(|((holder, _), _)| is_selected(*holder));
-        selected.fold(RoundSet::new(), |union, (_, rounds)| union | rounds)
-    }
-
-    pub fn count_surplus_bytes(&self, holder: AggregatorIndex) -> u64 {
-        let entries = self.surplus_rounds.range((holder, 0)..=(holder, u64::MAX));
-        entries.map(|((_, byte_count), rounds)| byte_count * rounds.len()).sum()
+        self.usages.keys().any(|&(usage, ..)| usage == Usage::Surplus)
     }
 
     pub fn mark_round_changed(&mut self, round: RoundId) {
@@ -76,7 +92,7 @@ impl CopyCounts {
             return;
         }
         self.rounds.iter_mut().for_each(|rounds| *rounds -= removed);
-        self.surplus_rounds.retain(|_, rounds| {
+        self.usages.retain(|_, rounds| {
             *rounds -= removed;
             !rounds.is_empty()
         });
@@ -86,12 +102,26 @@ impl CopyCounts {
         let round = manifest.name.round.0;
         let domain_counts = iterate_digests(manifest).map(|(key, digest)| aggregators.count_copy_domains(key, digest));
         self.rounds[domain_counts.fold(MAX_COPY_COUNT, usize::min)].insert(round);
-        let mut surplus_bytes = BTreeMap::new();
-        for (_, copy) in list_surplus_copies(manifest, aggregators, |_| true) {
-            *surplus_bytes.entry(copy.holder).or_default() += copy.byte_count + SUM_FILE_OVERHEAD_BYTES;
+        let (mut byte_counts, mut complete_domains) = (BTreeMap::<_, u64>::new(), None::<Vec<&str>>);
+        let get_domain = |holder: AggregatorIndex| get_failure_domain(&aggregators[holder].spec);
+        for slice in iterate_slice_holders(manifest, aggregators).filter(SliceHolders::is_replicated) {
+            let mut add_copy = |usage, holder| *byte_counts.entry((usage, holder)).or_default() += slice.file_bytes;
+            for &holder in &slice.holders {
+                add_copy(Usage::Stored, holder);
+                if slice.is_redundant(holder) {
+                    add_copy(Usage::Redundant, holder);
+                }
+            }
+            slice.list_surplus_holders().into_iter().for_each(|holder| add_copy(Usage::Surplus, holder));
+            let domains = slice.holders.iter().map(|&holder| get_domain(holder));
+            (complete_domains.get_or_insert_with(|| domains.clone().collect()))
+                .retain(|&complete| domains.clone().any(|domain| domain == complete));
         }
-        for key in surplus_bytes {
-            self.surplus_rounds.entry(key).or_default().insert(round);
+        for ((usage, holder), byte_count) in byte_counts {
+            self.usages.entry((usage, holder, byte_count)).or_default().insert(round);
+            if usage == Usage::Stored && complete_domains.iter().flatten().any(|&it| it == get_domain(holder)) {
+                self.usages.entry((Usage::Complete, holder, byte_count)).or_default().insert(round);
+            }
         }
     }
 }

@@ -13,7 +13,6 @@ use crate::leader::aggregators::{Aggregator, AggregatorIndex, Aggregators, Liven
 use crate::protocol::assignment::{CopyOrder, HeldSum};
 use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
 use crate::settings::{MAX_COPY_COUNT, MIN_COPY_COUNT};
-use crate::slice_memory::RoundSize;
 use crate::sum_name::SumKey;
 
 /// The shortest time between two counts of the hot rounds' copies.
@@ -53,7 +52,6 @@ pub(in crate::leader) struct ThirdCopies {
 /// Builds the queues, one sum after another.
 struct QueueBuilder<'a> {
     aggregators: &'a Aggregators,
-    round_size: RoundSize,
     ordered: &'a BTreeMap<SumKey, AggregatorIndex>,
     /// The space of each destination for the current priority, and what the queues take of it.
     usable_bytes: BTreeMap<AggregatorIndex, u64>,
@@ -85,13 +83,13 @@ impl Destinations for SumDestinations<'_, '_> {
         ordered.or_else(|| recorded.find(|&index| !aggregators[index].sums.contains(&key)))
     }
 
-    fn can_receive(&self, index: AggregatorIndex, slice: usize, held_count: usize) -> bool {
-        let QueueBuilder { aggregators, round_size, usable_bytes, queued_bytes, .. } = &*self.builder;
+    fn can_receive(&self, index: AggregatorIndex, slice: usize) -> bool {
+        let QueueBuilder { aggregators, usable_bytes, queued_bytes, queues, .. } = &*self.builder;
         let Some(&usable_bytes) = usable_bytes.get(&index) else { return false };
         let (HeldSum { key, digest, byte_count }, aggregator) = (self.describe_slice(slice), &aggregators[index]);
         queued_bytes.get(&index).unwrap_or(&0) + byte_count + SUM_FILE_OVERHEAD_BYTES <= usable_bytes
             && aggregators.is_in_new_domain(index, key, digest)
-            && held_count < aggregator.get_slice_limit(*round_size)
+            && aggregator.sums.len() + queues.get(&index).map_or(0, VecDeque::len) < aggregator.get_sum_limit()
     }
 
     fn add_copy(&mut self, index: AggregatorIndex, slice: usize) {
@@ -114,10 +112,6 @@ impl ThirdCopies {
         self.next_count_at = now + COUNT_INTERVAL_MS;
     }
 
-    pub fn has_queued_copies(&self, index: AggregatorIndex) -> bool {
-        self.queues.contains_key(&index)
-    }
-
     /// Returns whether a plan has seen the cold rounds of `batch`, and has no copy of them left to make.
     pub fn is_batch_finished(&self, batch: &[Acceptance]) -> bool {
         let rounds = RoundSet::from_iter(batch.iter().map(|manifest| manifest.name.round.0));
@@ -134,7 +128,8 @@ impl ThirdCopies {
         let working = aggregators.iterate_entries().filter(|(index, entry)| {
             entry.can_own() && entry.sums.len() < entry.get_sum_limit() && !self.stalled_until.contains_key(index)
         });
-        let sizes = working.map(|(index, entry)| (index, self.reserve.count_usable_bytes(entry, priority, now)));
+        let sizes =
+            working.map(|(index, _)| (index, self.reserve.count_usable_bytes(aggregators, index, priority, now)));
         sizes.filter(|&(_, byte_count)| byte_count > 0).collect()
     }
 
@@ -146,7 +141,10 @@ impl ThirdCopies {
         now: u64,
     ) -> Vec<(Priority, RoundSet)> {
         let rounds = self.counts.get_two_copy_rounds();
-        if rounds.is_empty() || count_expected_copies(state, aggregators, Aggregator::can_store) < MAX_COPY_COUNT {
+        if rounds.is_empty()
+            || count_expected_copies(state, aggregators, Aggregator::can_store) < MAX_COPY_COUNT
+            || !self.reserve.round_demand.is_empty()
+        {
             return Vec::new();
         }
         let may_return =
@@ -168,12 +166,15 @@ impl ThirdCopies {
         cold_batch: &[Acceptance],
         now: u64,
     ) {
-        self.reserve.update_costs(state, aggregators);
+        self.reserve.update_costs(state, aggregators, now);
         if now >= self.next_count_at {
             self.update_counts(state, aggregators, now);
         }
         let cold_rounds = RoundSet::from_iter(cold_batch.iter().map(|manifest| manifest.name.round.0));
         self.is_plan_outdated |= cold_rounds != self.planned_cold_rounds;
+        if !self.reserve.round_demand.is_empty() {
+            self.is_plan_outdated |= !std::mem::take(&mut self.queues).is_empty();
+        }
         let is_due = now >= self.next_plan_at || self.is_plan_outdated && self.queues.is_empty();
         // An aggregator whose sums are unknown probably still has them.
         if !is_due || aggregators.is_any_unknown() {
@@ -206,7 +207,6 @@ impl ThirdCopies {
         let orders = aggregators.iterate_entries().flat_map(|(index, it)| it.copies.iter().map(move |o| (o, index)));
         let mut builder = QueueBuilder {
             aggregators,
-            round_size: self.reserve.round_size,
             ordered: &orders.map(|(order, index)| (order.sum.key, index)).collect(),
             usable_bytes: BTreeMap::new(),
             queued_bytes: BTreeMap::new(),

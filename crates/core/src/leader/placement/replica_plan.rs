@@ -135,7 +135,7 @@ impl Aggregators {
         owner.slices.iter().filter_map(describe_replica).collect()
     }
 
-    fn count_reserved_bytes(&self, aggregator: &Aggregator) -> u64 {
+    pub(in crate::leader) fn count_reserved_bytes(&self, aggregator: &Aggregator) -> u64 {
         self.replica_plan.costs.as_ref().map_or(0, |costs| {
             aggregator.slices.len() as u64 * costs.owner_bytes + aggregator.replica_count as u64 * costs.replica_bytes
         })
@@ -143,8 +143,7 @@ impl Aggregators {
 
     /// Returns the disk space that neither the slices nor the replicas of `aggregator` need in the live round.
     pub(in crate::leader) fn count_unreserved_bytes(&self, aggregator: &Aggregator) -> u64 {
-        let available_bytes = aggregator.resources.as_ref().map_or(0, |resources| resources.disk_available_bytes);
-        available_bytes.saturating_sub(self.count_reserved_bytes(aggregator))
+        aggregator.get_free_bytes().unwrap_or(0).saturating_sub(self.count_reserved_bytes(aggregator))
     }
 
     /// Returns the disk space that stays free, so that a failure can double the share of `aggregator`. Repairs and

@@ -13,6 +13,8 @@ pub(in crate::leader) struct Share {
     pub owned_count: usize,
     pub speed: f64,
     can_own: bool,
+    pub free_bytes: u64,
+    /// `free_bytes`, in the terms of `SliceCosts::compute_charge_limit`.
     available_bytes: u64,
     /// Each slice beyond this count also needs `SliceCosts::input_bytes`.
     held_input_count: usize,
@@ -53,6 +55,7 @@ impl Shares {
                 owned_count: aggregator.slices.len(),
                 speed: aggregator.speed,
                 can_own: !aggregator.is_excluded(),
+                free_bytes: aggregator.get_available_bytes(),
                 available_bytes: costs.compute_charge_limit(aggregator.get_available_bytes()),
                 held_input_count: costs.list_held_inputs(aggregator).map_or(usize::MAX, |slices| slices.len()),
                 slice_limit: aggregator.get_slice_limit(costs.round_size),
@@ -61,9 +64,10 @@ impl Shares {
         Self { entries, domain_count: domain_indexes.len(), costs }
     }
 
-    pub fn add_available_bytes(&mut self, count_bytes: impl Fn(AggregatorIndex) -> u64) {
+    pub fn set_free_bytes(&mut self, get_bytes: impl Fn(AggregatorIndex) -> u64) {
         for share in &mut self.entries {
-            share.available_bytes = share.available_bytes.saturating_add(count_bytes(share.index));
+            share.free_bytes = get_bytes(share.index);
+            share.available_bytes = self.costs.compute_charge_limit(share.free_bytes);
         }
     }
 

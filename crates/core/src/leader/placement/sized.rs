@@ -44,7 +44,7 @@ impl<'a> SizedPlanner<'a> {
             Capacity {
                 index: share.index,
                 held_slices,
-                free_bytes: aggregator.get_available_bytes().saturating_sub(held_bytes),
+                free_bytes: share.free_bytes.saturating_sub(held_bytes),
                 free_slice_count: aggregator.get_slice_limit(shares.costs.round_size),
             }
         });

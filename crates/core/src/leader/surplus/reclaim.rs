@@ -1,108 +1,208 @@
-//! Deletes surplus copies from the disks that have less than their `DiskReserve`, one round at a time and the oldest first.
-//! The holders that keep their copies read them before.
+//! Frees space on the disks that have less than their `DiskReserve`, one round at a time and the oldest first. The holders
+//! that keep their copies read them before.
+//!
+//! Two leaders may choose different copies of one slice. So a copy justifies a deletion only once its holder has applied a
+//! version of this leader's term, after which it ignores the assignments of earlier leaders. Before feature version 8,
+//! a copy justifies only the deletion of those after it in `SliceHolders::holders`, an order that all leaders share.
 
-use super::list_surplus_copies;
-use crate::cluster::{ClusterState, Round};
-use crate::error::{Error, ErrorCode};
+use std::collections::BTreeMap;
+
+use super::{SliceHolders, iterate_slice_holders};
+use crate::cluster::{Acceptance, ClusterState, Command};
+use crate::digest::Digest;
+use crate::failure_domain::{are_independent, get_failure_domain};
 use crate::feature_version::FeatureVersion;
-use crate::ids::RoundId;
-use crate::leader::Leader;
-use crate::leader::aggregators::{Aggregator, AggregatorIndex};
+use crate::ids::{RoundId, RoundSet};
+use crate::leader::aggregators::{Aggregator, AggregatorIndex, compute_hash};
 use crate::leader::capacity::SliceCosts;
-use crate::leader::copies::{Priority, ThirdCopies, count_expected_copies, split_by_priority};
-use crate::leader::placement::Shares;
-use crate::settings::MIN_COPY_COUNT;
+use crate::leader::cold::compute_fingerprint;
+use crate::leader::copies::{Priority, Usage, split_by_priority};
+use crate::leader::{Leader, ProposalId};
 use crate::sum_name::SumKey;
 
-const MAX_OPENING_DELAY_MS: u64 = 5000;
+/// The space for moved copies on each aggregator.
+type Destinations = BTreeMap<AggregatorIndex, u64>;
 
 impl Leader {
-    /// Returns whether `round`, which was refused with `error`, may fit without the surplus copies.
-    pub(in crate::leader) fn can_reclaim_space(&self, state: &ClusterState, round: &Round, error: &Error) -> bool {
-        if error.code != ErrorCode::DiskFull || !state.has_feature_version(FeatureVersion::V7) {
-            return false;
-        }
-        let (aggregators, third_copies) = (&self.aggregators, &self.replication.third_copies);
-        let count_reclaimable_bytes = |index: AggregatorIndex| {
-            let is_queued = third_copies.has_queued_copies(index);
-            let ordered_bytes = if is_queued { aggregators[index].count_ordered_repair_bytes() } else { 0 };
-            third_copies.counts.count_surplus_bytes(index) + ordered_bytes
-        };
-        let mut shares = Shares::new(aggregators, SliceCosts::new(state, round), Aggregator::can_store);
-        shares.add_available_bytes(count_reclaimable_bytes);
-        let has_reclaimable_bytes = shares.entries.iter().any(|share| count_reclaimable_bytes(share.index) > 0);
-        // `Shares` overestimates slices of uneven sizes.
-        let may_fit = || shares.costs.uneven_slice_bytes.is_some() || shares.can_hold_slices(state.shards.len());
-        has_reclaimable_bytes && (self.cold.count_unchecked_rounds(aggregators) > 0 || may_fit())
-    }
-
-    /// Returns the round whose surplus copies are deleted next.
-    fn choose_reclaimed_round(&self, state: &ClusterState) -> Option<(RoundId, Priority)> {
-        let (ThirdCopies { counts, reserve, .. }, now) = (&self.replication.third_copies, self.clock.get_now());
-        let mut rounds = counts
-            .collect_surplus_rounds(|index| reserve.is_space_needed(&self.aggregators[index], Priority::Other, now));
-        // The owners of a live step need their copies of its base.
-        if let Some(inputs) = self.live.as_ref().and_then(|live| live.step_inputs.as_ref()) {
-            rounds.remove(inputs.name.round.0);
-        }
-        if rounds.is_empty() || !state.has_feature_version(FeatureVersion::V7) || self.aggregators.is_any_unknown() {
-            return None;
-        }
-        split_by_priority(state, &rounds).into_iter().rev().find_map(|(priority, rounds)| {
-            let is_space_needed = |index| reserve.is_space_needed(&self.aggregators[index], priority, now);
-            Some((RoundId((rounds & counts.collect_surplus_rounds(is_space_needed)).min()?), priority))
-        })
-    }
-
-    /// Returns a round with two copies whose quarantined files would otherwise wait for a third, which may not fit.
-    fn find_quarantined_round(&self, state: &ClusterState) -> Option<RoundId> {
-        let keys = self.aggregators.iterate_entries().filter(|(_, entry)| entry.is_up()).flat_map(|(_, entry)| {
-            entry.cold.quarantined_keys.iter().filter(|key| entry.replaced_sums.binary_search(key).is_err())
-        });
-        let rounds = self.replication.third_copies.counts.get_two_copy_rounds();
-        let round = keys.map(|key| key.name.round).filter(|round| rounds.contains(round.0)).min()?;
-        (count_expected_copies(state, &self.aggregators, Aggregator::can_store) > MIN_COPY_COUNT).then_some(round)
-    }
-
     pub(super) fn has_verified_round(&self, holder: &Aggregator, round: RoundId) -> bool {
         holder.are_copies_counted() && [holder.cold.verified_round, self.surplus.round_to_verify] == [Some(round); 2]
     }
 
-    /// Returns whether a round that fits should open only once surplus copies have left space for its failover. The loss
-    /// of an aggregator turns third copies into second ones, which stay.
-    pub(in crate::leader) fn is_failover_space_awaited(&mut self, state: &ClusterState, round: &Round) -> bool {
-        let (ThirdCopies { counts, reserve, .. }, now) = (&mut self.replication.third_copies, self.clock.get_now());
-        if !counts.has_surplus_copies() || !state.has_feature_version(FeatureVersion::V7) {
-            return false;
-        }
-        reserve.record_request(&SliceCosts::new(state, round));
-        let is_space_needed = |index| reserve.is_space_needed(&self.aggregators[index], Priority::Latest, now);
-        !counts.collect_surplus_rounds(is_space_needed).is_empty()
-            && now < *self.surplus.opening_delayed_since.get_or_insert(now) + MAX_OPENING_DELAY_MS
+    fn list_full_disks(&self, priority: Priority) -> Vec<AggregatorIndex> {
+        self.replication.third_copies.reserve.list_full_disks(&self.aggregators, priority, self.clock.get_now())
     }
 
-    /// Returns the copies to delete now.
-    pub(super) fn reclaim_space(&mut self, state: &ClusterState) -> Vec<(AggregatorIndex, SumKey)> {
-        let now = self.clock.get_now();
-        if let Some(costs) = self.aggregators.replica_plan.costs.as_ref().filter(|_| self.is_round_waiting_for_space())
-        {
-            self.replication.third_copies.reserve.record_refusal(costs, now);
+    fn list_destinations(&self, state: &ClusterState) -> Destinations {
+        let (reserve, now) = (&self.replication.third_copies.reserve, self.clock.get_now());
+        let can_move = state.has_feature_version(FeatureVersion::V8) && reserve.get_demand(now).is_some();
+        let working = self.aggregators.iterate_entries().filter(|(_, entry)| can_move && entry.can_own());
+        let count_bytes = |index| reserve.count_usable_bytes(&self.aggregators, index, Priority::Demanded, now);
+        working.map(|(index, _)| (index, count_bytes(index))).filter(|&(_, byte_count)| byte_count > 0).collect()
+    }
+
+    /// Returns the rounds that have a copy on a `Demand`'s full disk, and of which a destination's domain lacks a slice.
+    fn collect_movable_rounds(&self, state: &ClusterState) -> RoundSet {
+        let (aggregators, counts) = (&self.aggregators, &self.replication.third_copies.counts);
+        let stored = counts.collect_rounds(Usage::Stored, self.list_full_disks(Priority::Demanded));
+        let destinations = self.list_destinations(state).into_keys();
+        let domains = BTreeMap::from_iter(destinations.map(|it| (get_failure_domain(&aggregators[it].spec), it)));
+        domains.into_values().fold(RoundSet::new(), |union, destination| {
+            let is_neighbor = |entry: &Aggregator| !are_independent(&entry.spec, &aggregators[destination].spec);
+            let neighbors = aggregators.iterate_entries().filter(|(_, entry)| is_neighbor(entry)).map(|(it, _)| it);
+            union | (&stored - counts.collect_rounds(Usage::Complete, neighbors))
+        })
+    }
+
+    /// Returns whether a round has a demand, and nothing is left to delete or move for it.
+    pub(super) fn is_demand_exhausted(&self, state: &ClusterState) -> bool {
+        let third_copies = &self.replication.third_copies;
+        let redundant =
+            || third_copies.counts.collect_rounds(Usage::Redundant, self.list_full_disks(Priority::Demanded));
+        !third_copies.reserve.round_demand.is_empty()
+            && self.surplus.exhausted.1 == self.hash_reclaim_inputs(state)
+            && (redundant() | self.collect_movable_rounds(state)).is_subset(&self.surplus.exhausted.0)
+    }
+
+    /// Hashes all that can give an exhausted round a copy to delete or move.
+    fn hash_reclaim_inputs(&self, state: &ClusterState) -> u64 {
+        let full = [Priority::Demanded, Priority::Latest, Priority::Pinned, Priority::Other]
+            .map(|it| self.list_full_disks(it));
+        let sizes = Vec::from_iter(self.list_destinations(state).into_iter().map(|(it, bytes)| (it, bytes.ilog2())));
+        let versions =
+            (state.kept_changed_at, state.has_feature_version(FeatureVersion::V8), self.find_next_step_base());
+        compute_hash((compute_fingerprint(&self.aggregators), versions, &self.aggregators.owners, full, sizes))
+    }
+
+    /// Returns the round whose copies are deleted or moved next. Every deletion precedes the moves.
+    fn choose_reclaimed_round(&self, state: &ClusterState) -> Option<(RoundId, Priority)> {
+        let counts = &self.replication.third_copies.counts;
+        let mut skipped = self.surplus.exhausted.0.clone();
+        // The owners of a live step need their copies of its base.
+        skipped.extend(self.live.as_ref().and_then(|live| Some(live.step_inputs.as_ref()?.name.round.0)));
+        let usage = if state.has_feature_version(FeatureVersion::V8) { Usage::Redundant } else { Usage::Surplus };
+        let collect_rounds = |priority| counts.collect_rounds(usage, self.list_full_disks(priority)) - &skipped;
+        let mut priorities = split_by_priority(state, &collect_rounds(Priority::Other)).into_iter().rev();
+        let deletable =
+            priorities.find_map(|(priority, rounds)| Some(((rounds & collect_rounds(priority)).min()?, priority)));
+        let find_movable = || Some(((self.collect_movable_rounds(state) - &skipped).min()?, Priority::Demanded));
+        deletable.or_else(find_movable).map(|(round, priority)| (RoundId(round), priority))
+    }
+
+    fn find_next_step_base(&self) -> Option<RoundId> {
+        let waiting_costs = self.surplus.waiting_costs.get_value(self.clock.get_now());
+        waiting_costs.map_or(self.replication.third_copies.reserve.predicted_step_base, SliceCosts::get_step_base)
+    }
+
+    /// The next step would copy its base back to the owners of its slices.
+    fn is_step_input(&self, key: SumKey, holder: AggregatorIndex) -> bool {
+        Some(key.name.round) == self.find_next_step_base()
+            && self.aggregators.owners.get(key.slice.0 as usize) == Some(&Some(holder))
+    }
+
+    /// Returns the copies of `manifest` to delete, which the copies of the holders that are trusted justify.
+    fn plan_deletions(
+        &self,
+        state: &ClusterState,
+        manifest: &Acceptance,
+        priority: Priority,
+        is_trusted: impl Fn(&Aggregator) -> bool,
+    ) -> Vec<(AggregatorIndex, SumKey)> {
+        let (full_disks, mut deletions) =
+            ([Priority::Demanded, priority].map(|it| self.list_full_disks(it)), Vec::new());
+        let has_free_choice = state.has_feature_version(FeatureVersion::V8);
+        for mut slice in iterate_slice_holders(manifest, &self.aggregators) {
+            let (key, surplus_holders) = (slice.key, slice.list_surplus_holders());
+            for full in &full_disks {
+                let can_delete = |slice: &SliceHolders, holder: AggregatorIndex| {
+                    let is_earlier =
+                        |other| slice.holders.iter().take_while(|&&it| it != holder).any(|&it| it == other);
+                    let is_evidence = |other| if has_free_choice { other != holder } else { is_earlier(other) };
+                    full.binary_search(&holder).is_ok()
+                        && (surplus_holders.contains(&holder) || !self.is_step_input(key, holder))
+                        && slice.is_redundant(holder)
+                        && slice.has_pair(is_evidence)
+                };
+                // The choice does not depend on which holder has finished its verification first.
+                let holders = slice.remove_holders(can_delete);
+                if slice.has_pair(|index| is_trusted(&self.aggregators[index])) {
+                    deletions.extend(holders.into_iter().map(|holder| (holder, key)));
+                }
+            }
         }
-        self.surplus.opening_delayed_since.take_if(|_| self.live.is_some());
-        let chosen = self.choose_reclaimed_round(state);
-        let round_to_verify = chosen.map(|(round, _)| round).or_else(|| self.find_quarantined_round(state));
+        deletions
+    }
+
+    /// Returns the copies to make, so that a `Demand`'s full disks can delete theirs.
+    fn plan_moves(&self, state: &ClusterState, manifest: &Acceptance) -> Vec<(AggregatorIndex, SumKey, Digest)> {
+        let (aggregators, mut destinations) = (&self.aggregators, self.list_destinations(state));
+        let (full, mut moves) = (self.list_full_disks(Priority::Demanded), Vec::new());
+        let running = BTreeMap::from_iter(self.surplus.moves.iter().map(|&(index, key, _)| (key, index)));
+        let mut slices =
+            Vec::from_iter(iterate_slice_holders(manifest, aggregators).filter(SliceHolders::is_replicated));
+        slices.sort_by_key(|slice| !running.contains_key(&slice.key));
+        for slice @ &SliceHolders { key, digest, file_bytes, .. } in &slices {
+            let is_source = |&holder: &AggregatorIndex| full.contains(&holder) && !self.is_step_input(key, holder);
+            let sources = slice.holders.iter().copied().filter(is_source);
+            if sources.clone().next().is_none() || sources.clone().any(|holder| slice.is_redundant(holder)) {
+                continue;
+            }
+            let candidates = destinations.iter_mut().filter(|(index, free_bytes)| {
+                **free_bytes >= file_bytes && aggregators.is_in_new_domain(**index, key, digest)
+            });
+            if let Some((&index, free_bytes)) = candidates.max_by_key(|it| (running.get(&key) == Some(it.0), *it.1)) {
+                *free_bytes -= file_bytes;
+                moves.push((index, key, digest));
+            }
+        }
+        moves
+    }
+
+    /// Chooses the round to verify and its moves, and returns the copies to delete now.
+    pub(super) fn reclaim_space(&mut self, state: &ClusterState) -> Vec<(AggregatorIndex, SumKey)> {
+        let (mut round_to_verify, mut deletions, mut moves) = (None, Vec::new(), Vec::new());
+        let is_needed = state.has_feature_version(FeatureVersion::V7)
+            && !self.aggregators.is_any_unknown()
+            && !self.list_full_disks(Priority::Other).is_empty();
+        if is_needed {
+            self.update_copy_counts(state);
+            let hash = self.hash_reclaim_inputs(state);
+            if self.surplus.exhausted.1 != hash {
+                self.surplus.exhausted = (RoundSet::new(), hash);
+            }
+        }
+        let fence = self.surplus.first_version.filter(|_| state.has_feature_version(FeatureVersion::V8));
+        while is_needed && let Some((round, priority)) = self.choose_reclaimed_round(state) {
+            if Some(state.version) <= fence {
+                // The entry changes only the version.
+                self.propose(ProposalId::Expire, Command::ExpireRounds(Vec::new()));
+                self.surplus.round_to_verify = None;
+                return Vec::new();
+            }
+            let hot_manifest = state.rounds.get(&round).and_then(|round| round.get_manifest());
+            if let Some(manifest) = hot_manifest.or_else(|| self.cold.find_verified_manifest(round)) {
+                let has_deletions = !self.plan_deletions(state, manifest, priority, |_| true).is_empty();
+                // The moves of a round continue while the first of its moved copies are deleted.
+                if !has_deletions || self.surplus.moves.iter().any(|(_, key, _)| key.name.round == round) {
+                    moves = self.plan_moves(state, manifest);
+                }
+                if !has_deletions && moves.is_empty() {
+                    self.surplus.exhausted.0.insert(round.0);
+                    continue;
+                }
+                let is_trusted =
+                    |it: &Aggregator| self.has_verified_round(it, round) && Some(it.applied_version) > fence;
+                deletions = self.plan_deletions(state, manifest, priority, is_trusted);
+            }
+            round_to_verify = Some(round);
+            break;
+        }
+        let round_to_verify = round_to_verify.or_else(|| self.find_quarantined_round(state));
         if std::mem::replace(&mut self.surplus.round_to_verify, round_to_verify) != round_to_verify {
             self.aggregators.mark_all_assignments_changed();
+            self.aggregators.is_inventory_changed = true;
         }
-        let Some((round, priority)) = chosen else { return Vec::new() };
-        let hot_manifest = state.rounds.get(&round).and_then(|round| round.get_manifest());
-        let Some(manifest) = hot_manifest.or_else(|| self.cold.find_verified_manifest(round)) else {
-            return Vec::new();
-        };
-        let is_verified = |holder: &Aggregator| self.has_verified_round(holder, round);
-        let reserve = &self.replication.third_copies.reserve;
-        let copies = list_surplus_copies(manifest, &self.aggregators, is_verified).into_iter();
-        let needed = copies.filter(|(_, copy)| reserve.is_space_needed(&self.aggregators[copy.holder], priority, now));
-        needed.map(|(key, copy)| (copy.holder, key)).collect()
+        self.aggregators.is_inventory_changed |= self.surplus.moves != moves;
+        self.surplus.moves = moves;
+        deletions
     }
 }

@@ -211,13 +211,13 @@ fn delete_a_quarantined_file_on_full_disks_once_the_other_copy_is_verified() {
     let mut harness = Harness::new(2, 3, 3);
     harness.run_round();
     for script in &mut harness.scripts {
-        (script.resources.disk_available_bytes, script.cold.verification_id) = (0, Some(0));
+        script.resources.disk_available_bytes = 0;
     }
     let key = quarantine_first_sum(&mut harness);
     harness.run_for(60_000);
     assert_eq!(harness.get_assignment(0).replaced_sums, []);
     for index in 0..3 {
-        harness.scripts[index].cold.verification_id = Some(harness.get_assignment(index).verification_id);
+        harness.scripts[index].cold.verified_round = harness.get_assignment(index).round_to_verify;
     }
     harness.run_for(2000);
     assert_eq!(harness.get_assignment(0).replaced_sums, [key]);

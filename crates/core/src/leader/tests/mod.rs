@@ -4,7 +4,10 @@ mod announcement;
 mod attempts;
 mod capacity;
 mod copies;
+mod copy_counts;
 mod deadline;
+mod disk_space;
+mod disks;
 mod feature_gates;
 mod observations;
 mod placement;
@@ -39,6 +42,8 @@ struct Script {
     is_starved: bool,
     /// `None` follows the state.
     applied_version: Option<Version>,
+    /// `None` follows the leader.
+    applied_serial: Option<u64>,
     sums: BTreeSet<SumKey>,
     /// That of all its sums.
     digest: Digest,
@@ -109,6 +114,8 @@ impl Harness {
             .iter()
             .map(|&key| HeldSum { key, digest: script.digest, byte_count: script.byte_count })
             .collect();
+        let aggregators = &self.leader.aggregators;
+        let serial = aggregators.find_index(&get_name(index)).map(|index| aggregators[index].serial);
         self.sequence += 1;
         AggregatorReport {
             object_secret: Default::default(),
@@ -117,6 +124,7 @@ impl Harness {
             holder: self.fixture.get_holder(index),
             sequence: self.sequence,
             applied_version: script.applied_version.unwrap_or(state.version),
+            applied_serial: script.applied_serial.or(serial),
             sums: SumChanges { is_complete: true, added, cold: script.cold.clone(), ..SumChanges::default() },
             resources: script.resources.clone(),
             progress: Some(RoundProgress { round: state.last_round, ..script.progress.clone() }),

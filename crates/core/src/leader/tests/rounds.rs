@@ -63,7 +63,7 @@ fn ask_for_complete_report_after_a_gap_and_ignore_an_older_one() {
     let report = AggregatorReport { sums: SumChanges::default(), ..harness.build_report(0) };
     assert_eq!(
         harness.call(&identity, Request::Report(Box::new(report))),
-        Response::Reported { is_resync_needed: true }
+        Response::Reported { is_resync_needed: true, withheld_fraction: 0.0 }
     );
     assert!(!harness.get_status().healthy);
 }

@@ -1,0 +1,108 @@
+//! If the kept rounds fit in two copies beside the next round, it opens and repairs finish, whatever lies on the disks.
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::disks::Cluster;
+use super::*;
+use crate::leader::capacity::SliceCosts;
+use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
+
+const SLICE_COUNT: u64 = 12;
+
+impl Cluster {
+    /// Returns whether the disks have space for two copies of `round_count` rounds.
+    fn can_hold_rounds(&self, round_count: u64) -> bool {
+        let get_size = |index: usize| if self.harness.scripts[index].is_silent { 0 } else { self.disk_sizes[&index] };
+        let sizes = Vec::from_iter((0..self.harness.scripts.len()).map(get_size));
+        let copy_counts = sizes.chunks(2).map(|domain| domain.iter().sum::<u64>().min(round_count * SLICE_COUNT));
+        copy_counts.sum::<u64>() >= 2 * round_count * SLICE_COUNT
+    }
+
+    /// Returns the first answer to an opening that is not `Overloaded`. Checks that no round loses its second copy.
+    fn wait_for_opening(&mut self) -> Option<ErrorCode> {
+        for _ in 0..500 {
+            self.run_for(REPORT_INTERVAL_MS);
+            assert!(self.count_copies().iter().all(|&count| count >= 2), "{:?}", self.count_copies());
+            let request = Request::OpenRound { request_id: u64::MAX, options: build_options(None) };
+            match self.harness.handle_request(&Identity::FIRST_OPERATOR, &request, false) {
+                NextAction::Respond(Response::Error(error)) if error.code == ErrorCode::Overloaded => {}
+                NextAction::Respond(Response::Error(error)) => return Some(error.code),
+                _ => return None,
+            }
+        }
+        Some(ErrorCode::Overloaded)
+    }
+
+    fn describe_disks(&self) -> String {
+        let file_counts =
+            Vec::from_iter(self.harness.scripts.iter().map(|it| (!it.is_silent).then_some(it.sums.len())));
+        format!("disk_sizes={:?} file_counts={file_counts:?} copy_counts={:?}", self.disk_sizes, self.count_copies())
+    }
+
+    /// Gives each disk a random amount of free space. Some have none, and a few have most.
+    fn draw_disk_sizes(&mut self, random: &mut StdRng) {
+        for (index, script) in self.harness.scripts.iter().enumerate() {
+            let max_count = [0, 0, 0, 3, 4 * SLICE_COUNT][random.random_range(0..5)];
+            self.disk_sizes.insert(index, script.sums.len() as u64 + random.random_range(0..=max_count));
+        }
+    }
+}
+
+fn build_random_cluster(random: &mut StdRng) -> (Cluster, u64) {
+    let mut cluster = Cluster::new(random.random_range(5..=9), SLICE_COUNT as u32);
+    let state = &cluster.harness.fixture.state;
+    let byte_count = SliceCosts::new(state, &state.predict_round()).owner_bytes - SUM_FILE_OVERHEAD_BYTES;
+    cluster.harness.scripts.iter_mut().for_each(|script| script.byte_count = byte_count);
+    let round_count = [1, 3, 8, 70][random.random_range(0..4)];
+    cluster.set_copy_count(random.random_range(2..=3));
+    (0..round_count).for_each(|_| cluster.commit_round());
+    cluster.run_for(2000);
+    (cluster, round_count)
+}
+
+#[test]
+fn open_a_round_exactly_if_it_fits_beside_two_copies_of_the_kept_rounds() {
+    for seed in 0..60 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut cluster, mut round_count) = build_random_cluster(&mut random);
+        cluster.draw_disk_sizes(&mut random);
+        for _ in 0..4 {
+            if random.random_bool(0.3) {
+                cluster.harness.replace_leader();
+                cluster.run_for(2000);
+            }
+            let expected = (!cluster.can_hold_rounds(round_count + 1)).then_some(ErrorCode::DiskFull);
+            assert_eq!(cluster.wait_for_opening(), expected, "seed={seed} {}", cluster.describe_disks());
+            let status = cluster.harness.get_status();
+            assert_eq!(status.opening_error.map(|error| error.code), expected, "seed={seed}");
+            if expected.is_some() {
+                break;
+            }
+            cluster.commit_round();
+            round_count += 1;
+        }
+    }
+}
+
+#[test]
+fn finish_the_repairs_and_open_a_round_if_both_fit() {
+    for seed in 0..60 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut cluster, round_count) = build_random_cluster(&mut random);
+        let lost_index = random.random_range(0..cluster.harness.scripts.len());
+        cluster.harness.scripts[lost_index].is_silent = true;
+        cluster.draw_disk_sizes(&mut random);
+        while !cluster.can_hold_rounds(round_count + 1) {
+            let index = random.random_range(0..cluster.harness.scripts.len());
+            *cluster.disk_sizes.get_mut(&index).unwrap() += SLICE_COUNT;
+        }
+        let is_repaired = (0..300).any(|_| {
+            cluster.run_for(1000);
+            cluster.count_copies().iter().all(|&count| count >= 2)
+        });
+        assert!(is_repaired, "seed={seed} {}", cluster.describe_disks());
+        cluster.run_for(3000);
+        assert_eq!(cluster.wait_for_opening(), None, "seed={seed} {}", cluster.describe_disks());
+    }
+}
