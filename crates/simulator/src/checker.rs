@@ -134,6 +134,11 @@ impl History {
     pub fn has_lost_copy(&self, key: SumKey) -> bool {
         self.losses.contains_key(&key)
     }
+
+    /// Returns how many aggregators have ever lost a copy of `key`.
+    pub fn count_lost_copies(&self, key: SumKey) -> usize {
+        self.losses.get(&key).map_or(0, |losses| losses.len())
+    }
 }
 
 /// `vector` is the current model's.

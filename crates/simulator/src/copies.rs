@@ -66,17 +66,18 @@ impl Simulation {
         })
     }
 
-    /// Carries out the deletions of `assignment`, and checks that each leaves two copies unless a fault destroyed one.
+    /// Carries out the deletions of `assignment`, and checks that each leaves two copies, less those that faults destroyed.
     pub(crate) fn delete_ordered_files(&mut self, index: usize, assignment: &Assignment) {
         for &key in &assignment.surplus_sums {
             if self.aggregators[index].disk.sums.remove(&key).is_none() {
                 continue;
             }
-            self.check_deletion(index, key);
-            let is_safe = self.count_copy_domains(key) >= 2
-                || self.history.has_lost_copy(key)
-                || !self.get_state().collect_kept_rounds().contains(key.name.round.0);
-            assert!(is_safe, "P1: aggregator {index} deleted {key:?}, which was no surplus copy");
+            if self.get_state().collect_kept_rounds().contains(key.name.round.0) {
+                let copy_count = self.count_copy_domains(key) + self.history.count_lost_copies(key);
+                assert!(copy_count >= 2, "P1: aggregator {index} deleted {key:?}, which was no surplus copy");
+            } else {
+                self.check_deletion(index, key);
+            }
             self.statistics.surplus_deletion_count += 1;
         }
         for key in &assignment.replaced_sums {
