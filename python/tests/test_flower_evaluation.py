@@ -17,6 +17,7 @@ from test_flower_strategy import (
 
 import shardfold
 from shardfold.flower import ShardfoldFedAvg
+from tests.support.known_bugs import check_promise, known_bug
 
 
 def fetch_latest_value(cluster):  # noqa: F811
@@ -115,3 +116,20 @@ def test_result_is_published_if_a_node_never_replies_to_an_evaluation_of_a_wrapp
     strategy = build_wrapper(OwnEvaluation, DelegatingStrategy, cluster, fraction_evaluate=1.0)
     strategy.start(LossyGrid(cluster), build_record(build_ones("student")), 1, timeout=3)
     assert fetch_latest_value(cluster) == 2
+
+
+@known_bug("N284", "sites can read a mean between its publish and the check of the wrapper's messages")
+def test_mean_is_never_readable_if_a_wrapper_replaces_it_in_the_messages(cluster):  # noqa: F811
+    class NoisyEvaluation(NoisyArgument):
+        def configure_evaluate(self, server_round, arrays, config, grid):
+            messages = super().configure_evaluate(server_round, arrays, config, grid)
+            grid.read_rounds()
+            for message in messages:
+                message.content["arrays"] = shift_record(arrays, 0.25)
+            return messages
+
+    grid = ReadingGrid(cluster)
+    with pytest.raises(shardfold.InvalidInputError, match="replaces arrays"):
+        grid.run_and_read(build_wrapper(NoisyEvaluation, ShardfoldFedAvg, cluster, fraction_evaluate=1.0))
+    with check_promise():
+        assert grid.values == {1.25}

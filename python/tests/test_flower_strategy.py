@@ -415,6 +415,7 @@ def test_run_that_is_interrupted_in_an_evaluation_does_not_resume_from_its_array
     )
     with pytest.raises(KeyboardInterrupt):
         strategy.start(grid, build_record(build_ones("student")), 2)
+    assert cluster.connect_site(1).fetch_arrays()[1]["student"].flat[0] == expected - 1
     assert grid.run_strategy({}, 1) == {"student": expected}
 
 

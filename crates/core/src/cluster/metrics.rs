@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, Round};
 use crate::error::{Error, ErrorCode, Result};
+use crate::geometry::RoundKind;
 use crate::identity::Identity;
 use crate::ids::{RoundId, UnixMillis};
 use crate::metrics::{MetricMean, MetricValue, MetricValues, check_metric_count, check_metrics, compute_means};
@@ -15,6 +16,8 @@ use crate::protocol::view::{MetricsView, RoundMetrics, RoundState};
 
 /// Older evaluations remain only in the record of actions.
 const MAX_EVALUATED_ROUND_COUNT: usize = 1024;
+/// Marks a publish of `shardfold.flower` whose arrays a wrapper only evaluates.
+const EVALUATION_MARK: &str = "is_flower_evaluation";
 
 /// Each value has the time of its entry, by which a merge of two logs keeps the later one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -109,6 +112,20 @@ impl ClusterState {
     pub(crate) fn list_recent_evaluations(&self, limit: usize) -> Vec<RoundMetrics> {
         let rounds = self.evaluations.0.keys().rev().take(limit);
         rounds.map(|&round| RoundMetrics { round, metrics: self.get_evaluation(round) }).collect()
+    }
+
+    /// Returns the round of a download without a number. A killed Flower run can end with arrays that it only evaluated,
+    /// which count only once a round has them as its base.
+    pub(crate) fn find_default_download_round(&self, reader: &Identity) -> Option<RoundId> {
+        let is_only_evaluated = |round: &Round| {
+            let id = round.shape.round;
+            round.shape.kind != RoundKind::Average
+                && round.metric_means.contains_key(EVALUATION_MARK)
+                && self.rounds.range(id..).all(|(_, later)| later.base != Some(id))
+        };
+        let hot =
+            self.iterate_hot_results().rfind(|(round, _)| round.is_readable_by(reader) && !is_only_evaluated(round));
+        hot.map(|(round, _)| round.shape.round).or_else(|| self.find_latest_readable_round(reader))
     }
 
     /// Returns the means of the last hot commit that has sites.

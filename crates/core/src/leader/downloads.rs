@@ -63,7 +63,7 @@ impl Leader {
         version: Option<ResultVersion>,
         may_wait: bool,
     ) -> Result<NextAction> {
-        let latest = state.find_latest_readable_round(identity);
+        let latest = state.find_default_download_round(identity);
         let latest = match (selector, state.check_latest_round(latest)) {
             (RoundSelector::Latest, Err(error)) => return Err(error),
             (_, result) => latest.filter(|_| result.is_ok()),
