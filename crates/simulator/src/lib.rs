@@ -21,6 +21,7 @@ mod norm_limit;
 mod operator;
 pub mod oracle;
 mod outliers;
+mod periods;
 pub mod predict;
 mod quorum;
 mod recovery;

@@ -9,7 +9,7 @@ use shardfold_core::ids::SiteId;
 use shardfold_core::layout::{LaneType, Segment};
 use shardfold_core::settings::SpoolPolicy;
 use shardfold_core::update_kind::{UpdateDtype, UpdateKind};
-use shardfold_simulator::predict::{Costs, Hardware, Prediction, Scenario, predict_round};
+use shardfold_simulator::predict::{Costs, Hardware, Prediction, Scenario, predict_round, predict_timeline};
 use shardfold_simulator::values::Distribution;
 use shardfold_simulator::workload::{NodeFault, SiteFault, SitePlan};
 
@@ -325,4 +325,19 @@ fn write_fewer_summaries_in_a_large_narrow_round() {
     let [wide_seconds, narrow_seconds] = [&wide, &narrow].map(|round| round.round_seconds.expect("the round commits"));
     let written_ratio = narrow.written_bytes_per_accepted_byte / wide.written_bytes_per_accepted_byte;
     assert!(narrow_seconds < 0.9 * wide_seconds && written_ratio < 0.8, "{wide:?} {narrow:?}");
+}
+
+#[test]
+fn count_the_masked_lanes_of_summaries_as_remaining_work() {
+    let mut scenario = build_large_delta_scenario(200);
+    scenario.hardware.disk_rate = FAST_DISK_RATE;
+    for site in &mut scenario.sites {
+        (site.uplink, site.fault) = (Some(100_000), site.fault.map(|_| build_dropout(0.075)));
+    }
+    let mut samples = Vec::new();
+    predict_timeline(&scenario, 1, Duration::from_secs(1), |sample| samples.push(*sample));
+    let (end, last_early) = (samples[samples.len() - 1], samples.iter().rfind(|sample| sample.folded_fraction < 0.95));
+    let late_fraction = 1.0 - last_early.unwrap().sent_fraction / end.sent_fraction;
+    println!("late_fraction={late_fraction} masked_fraction={}", samples[samples.len() - 2].masked_fraction);
+    assert!(samples[samples.len() - 2].masked_fraction > 0.2 && late_fraction < 0.12);
 }

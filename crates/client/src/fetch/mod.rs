@@ -416,7 +416,7 @@ impl Client {
     }
 
     /// Keeps `result` from deletion during `work`. A transfer does that itself.
-    async fn run_pinned<T>(&self, result: &RoundResult, work: impl Future<Output = T>) -> T {
+    pub(crate) async fn run_pinned<T>(&self, result: &RoundResult, work: impl Future<Output = T>) -> T {
         let renewing = async {
             let mut known_hash = Locations::from(&result.download).compute_hash();
             loop {

@@ -7,7 +7,8 @@ use super::job::BlockBuffer;
 use super::scheduler::Scheduler;
 use super::sites::Request;
 use super::snapshot::Snapshot;
-use super::{Context, Load, Slices, TICK_INTERVAL};
+use super::sums::Sums;
+use super::{Context, Load, TICK_INTERVAL};
 use crate::ids::{SiteId, SliceIndex};
 use crate::protocol::report::{PassProgress, RoundProgress, TimeBreakdown};
 use crate::site_waits::{Demand, REPLY_TIMEOUT, WaitTick, WaitTracker};
@@ -16,6 +17,8 @@ use crate::site_waits::{Demand, REPLY_TIMEOUT, WaitTick, WaitTracker};
 const MAX_COUNTED_TICK: Duration = TICK_INTERVAL.saturating_mul(4);
 /// Below this fraction of its capacity the ingress is not what the round waits for.
 const BUSY_FRACTION: f64 = 0.7;
+/// From this fraction of `max_ingress` on, that limit and not the sites set the rate.
+const THROTTLED_FRACTION: f64 = 0.9;
 /// The capacity assumed while only slow sites have been seen, in bytes per second.
 const MIN_ASSUMED_CAPACITY: f64 = 10e6;
 
@@ -30,6 +33,7 @@ pub(super) struct ProgressMeter {
     resend_balance: i64,
     times: TimeBreakdown,
     paused_time: Duration,
+    throttled_time: Duration,
 }
 
 impl ProgressMeter {
@@ -66,6 +70,9 @@ impl ProgressMeter {
         let is_any_awaited = demands.iter().any(|demand| demand.is_awaited);
         let is_throttled =
             load.is_cpu_saturated || limit.is_some_and(|limit| meter.rate >= BUSY_FRACTION * limit as f64);
+        if limit.is_some_and(|limit| meter.rate >= THROTTLED_FRACTION * limit as f64) {
+            self.throttled_time += elapsed;
+        }
         let tick =
             WaitTick { elapsed, ingress_bytes: load.ingress_bytes, share_bytes: context.share_bytes, is_throttled };
         self.waits.advance_time(tick, demands);
@@ -91,7 +98,7 @@ impl ProgressMeter {
     pub fn build_progress<B: BlockBuffer>(
         &self,
         context: &Context<B>,
-        (slices, intake): (&Slices<B>, &Intake<B>),
+        (sums, intake): (&Sums<B>, &Intake<B>),
         snapshot: &Snapshot,
         member_count: usize,
     ) -> RoundProgress {
@@ -103,12 +110,22 @@ impl ProgressMeter {
             let done_fraction = 1.0 - missing_count as f32 / snapshot.row_count as f32;
             (done_fraction > 0.0).then_some(PassProgress { group_index: pass.group_index, is_ahead, done_fraction })
         });
-        // A summarized row counts as done, because a new owner of the slice would have to collect it again.
+        // A summarized row counts as done but for its masked lanes, which its sites have yet to send again.
         let compute_done_fraction = |(&slice, fold): (&SliceIndex, &super::SliceFold<B>)| {
-            let missing_count: usize =
-                intake.streams.iter().map(|stream| stream.count_needed_blocks(fold.rows.clone())).sum();
+            let mut missing_count = 0.0;
+            for (segment, stream) in context.chain.segments.iter().zip(&intake.streams) {
+                let unsummed_rows = intake.unsummed_rows.get(context.chain.count_passes_before(segment.group_index));
+                let needed_count = stream.needed_rows.count_rows(fold.rows.clone());
+                let lead_count =
+                    unsummed_rows.map_or(0, |rows| rows.count_rows(fold.rows.clone())).saturating_sub(needed_count);
+                let row_count = needed_count as f64 + lead_count as f64 * sums.mask_model.predict_fraction(segment);
+                missing_count += row_count * segment.sites.len() as f64;
+            }
             (slice, (1.0 - missing_count as f32 / (member_count.max(1) * fold.rows.len()) as f32).max(0.0))
         };
+        let masked_count: f64 =
+            snapshot.segments.iter().map(|it| it.masked_fraction * (it.lead_row_count * it.sites.len()) as f64).sum();
+        let unsent_count: usize = snapshot.sites.iter().map(|site| site.unsent_count).sum();
         let connected_sites = context.sites.states.iter().filter(|state| state.is_connected());
         let requested_count = (connected_sites.flat_map(|state| &state.requests))
             .map(|(request, _)| if let Request::Blocks(rows) = request { rows.len() } else { 0 })
@@ -116,13 +133,14 @@ impl ProgressMeter {
         RoundProgress {
             requested_bytes: count_bytes(context, snapshot, requested_count),
             share_bytes: context.share_bytes,
-            remaining_bytes: count_bytes(context, snapshot, snapshot.sites.iter().map(|site| site.unsent_count).sum()),
+            remaining_bytes: count_bytes(context, snapshot, unsent_count + masked_count.ceil() as usize),
             passes: passes.collect(),
-            slices: slices.iter().map(compute_done_fraction).collect(),
+            slices: sums.slices.iter().map(compute_done_fraction).collect(),
             wait_report: self.waits.build_report(),
             faults: context.sites.states.iter().filter_map(|state| Some((state.id, state.fault.clone()?))).collect(),
             times: self.times,
             paused_ms: self.paused_time.as_millis() as u64,
+            throttled_ms: self.throttled_time.as_millis() as u64,
             received_bytes: self.received_bytes,
             resent_bytes: self.resent_bytes,
             masked_bytes: self.masked_bytes,

@@ -214,12 +214,8 @@ impl<B: BlockBuffer> RoundFold<B> {
 
     pub fn build_progress(&self) -> RoundProgress {
         let member_count = self.scheduler.member_count - self.scheduler.dropped_count;
-        let progress = self.progress.build_progress(
-            &self.context,
-            (&self.sums.slices, &self.intake),
-            &self.snapshot,
-            member_count,
-        );
+        let progress =
+            self.progress.build_progress(&self.context, (&self.sums, &self.intake), &self.snapshot, member_count);
         let sum_squares = |state: &SiteState| {
             let squares = self.sums.slices.keys().map(|&slice| Some(f64::from(state.get_norm(slice)?).powi(2)));
             Some((state.id, squares.sum::<Option<f64>>()?))

@@ -76,10 +76,6 @@ impl<B: BlockBuffer> Stream<B> {
         self.memory.get_block_count()
     }
 
-    pub fn count_needed_blocks(&self, within: Range<Row>) -> usize {
-        self.needed_rows.count_rows(within) * self.claimed_counts.len()
-    }
-
     /// Moves the blocks in memory to the log, as far as it has time and space.
     pub fn spill_blocks(&mut self, context: &mut Context<B>, first_site_index: usize) {
         for InputRow { row, inputs, .. } in &mut self.rows {

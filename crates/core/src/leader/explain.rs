@@ -173,7 +173,7 @@ impl Leader {
         slow.sort_by(|(_, left), (_, right)| left.speed.total_cmp(&right.speed));
         findings.extend(slow.iter().take(LISTED_COUNT).map(|(_, aggregator)| {
             let (name, percent, count) = (&aggregator.spec.name, aggregator.speed * 100.0, aggregator.slices.len());
-            format!("{name} had {percent:.0}% of the median rate in earlier rounds, and owns {count} slices.")
+            format!("{name} had {percent:.0}% of the median rate, and owns {count} slices.")
         }));
         let sources = self.aggregators.iterate_entries().filter(|(_, aggregator)| aggregator.moved_slice_count > 0);
         findings.extend(sources.take(LISTED_COUNT).map(|(_, aggregator)| {

@@ -222,7 +222,6 @@ impl Leader {
             next_plan_ms: 0,
         };
         leader.sync_state(state);
-        leader.aggregators.infer_speeds();
         if leader.live.is_some() {
             leader.aggregators.expect_late_reports(leader.clock.get_now());
         }

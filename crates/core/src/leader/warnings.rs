@@ -58,6 +58,7 @@ impl Leader {
         warnings.extend(format_list(stalled).map(|names| {
             format!("the live round is waiting for copies to or from {names} that do not arrive; check the network")
         }));
+        warnings.extend(self.list_placement_warnings());
         if self.is_round_waiting_for_space() {
             warnings.push(
                 "the live round is waiting for disk space or memory; free disk space, or start or add aggregators"

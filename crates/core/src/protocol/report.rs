@@ -131,7 +131,7 @@ pub struct RoundProgress {
     pub first_needed_site: Option<SiteId>,
     /// One site's input bytes for the owned slices.
     pub share_bytes: u64,
-    /// The input bytes that are still to be received, over all offered sites.
+    /// The input bytes that are still to be received, over all offered sites, with the expected masked lanes of summaries.
     pub remaining_bytes: u64,
     /// The part of `remaining_bytes` for which connected sites hold credit.
     pub requested_bytes: u64,
@@ -150,6 +150,9 @@ pub struct RoundProgress {
     /// rate, so that a single long one does not make it look slow.
     #[serde(default)]
     pub paused_ms: u64,
+    /// The time in which it received at its `max_ingress`.
+    #[serde(default)]
+    pub throttled_ms: u64,
     /// Payload bytes received in this round.
     pub received_bytes: u64,
     /// The part of `received_bytes` that had been received before.

@@ -13,7 +13,7 @@ use std::ops::{Index, IndexMut, RangeInclusive};
 use std::sync::Arc;
 
 pub(super) use self::liveness::{OVERLOAD_TIMEOUT_MS, PARTITION_TIMEOUT_MS};
-pub(super) use self::speed::{MIN_MEASUREMENT_MS, NOISE_FRACTION, Rates, SpeedMeter};
+pub(super) use self::speed::{Comparison, MIN_MEASUREMENT_MS, NOISE_FRACTION, SpeedMeter};
 use super::Topic;
 use super::placement::ReplicaPlan;
 use crate::cluster::ClusterState;
@@ -77,8 +77,10 @@ pub(super) struct Aggregator {
     pub copied_at: u64,
     /// Since when it has had no connection to this leader, after it had one.
     pub disconnected_at: Option<u64>,
-    /// Its rate in the last round over the median aggregator's: exactly 1.0 unless it differs by more than noise.
+    /// Its rate over the median aggregator's when slices last moved: exactly 1.0 unless it differed by more than noise.
     pub speed: f64,
+    /// `speed` after the last round.
+    opening_speed: f64,
 
     // These concern the live round.
     pub progress: Option<RoundProgress>,
@@ -112,7 +114,15 @@ pub(super) struct Aggregator {
 
 impl Aggregator {
     fn new(spec: NodeSpec, serial: u64, now: u64) -> Self {
-        Self { spec, responsive_since: now, reported_at: now, speed: 1.0, serial, ..Self::default() }
+        Self {
+            spec,
+            responsive_since: now,
+            reported_at: now,
+            speed: 1.0,
+            opening_speed: 1.0,
+            serial,
+            ..Self::default()
+        }
     }
 
     pub fn is_up(&self) -> bool {
@@ -221,6 +231,7 @@ pub(super) struct Aggregators {
     /// The owner of each slice. `None` when it is removed.
     pub owners: Vec<Option<AggregatorIndex>>,
     pub replica_plan: ReplicaPlan,
+    rate_history: speed::RateHistory,
     inventory: BTreeMap<SumKey, Vec<SumCopy>>,
     /// The sums whose usable copies have changed since the copies were last planned.
     pub changed_keys: BTreeSet<SumKey>,
@@ -382,7 +393,7 @@ impl Aggregators {
     }
 
     pub fn clear_round(&mut self) {
-        self.update_speeds(None);
+        self.update_speeds();
         self.replica_plan = ReplicaPlan::default();
         for entry in &mut self.entries {
             (entry.progress, entry.site_range) = (None, None);

@@ -56,7 +56,11 @@ impl Aggregators {
             if previous.received_bytes != progress.received_bytes {
                 entry.delivered_at = now;
             }
-            entry.speed_meter.record_progress(&previous, progress);
+            entry.speed_meter.record_progress(
+                &previous,
+                progress,
+                report.copied_bytes.saturating_sub(entry.copied_bytes),
+            );
             self.is_inventory_changed |= previous.square_sums != progress.square_sums;
         }
         self.is_inventory_changed |= entry.applied_version != report.applied_version;

@@ -1,7 +1,7 @@
-//! Moving slices: away from lost or degraded aggregators, and between rounds into proportion with their speeds.
+//! Moving slices: away from lost or lagging aggregators, and between rounds into proportion with their speeds.
 
-mod degraded;
 mod input_holders;
+mod relief;
 mod replica_plan;
 mod shares;
 mod sized;
@@ -9,8 +9,8 @@ mod storage_wait;
 
 use std::collections::BTreeMap;
 
-use self::degraded::{LoadShedding, plan_load_shedding};
 use self::input_holders::plan_moves_to_holders;
+use self::relief::{Relief, ReliefPlan};
 pub(super) use self::replica_plan::ReplicaPlan;
 pub(super) use self::shares::Shares;
 use self::shares::find_minimum;
@@ -18,13 +18,16 @@ pub(super) use self::sized::SizedPlanner;
 use self::storage_wait::StorageWait;
 use super::aggregators::{Aggregator, AggregatorIndex, Aggregators, Liveness};
 use super::capacity::SliceCosts;
+use super::explain::format_list;
 use super::live::LiveState;
 use super::{Leader, ProposalId};
 use crate::cluster::{ClusterState, Command, Round, SliceMove};
-use crate::ids::SliceIndex;
+use crate::ids::{SliceIndex, Version};
 use crate::protocol::view::RoundState;
 use crate::sum_name::SumKey;
 
+/// `status` names an aggregator below this speed.
+const MIN_UNWARNED_SPEED: f64 = 0.67;
 const NO_SPACE_CAUSE: &str = "the round does not fit on the disks otherwise";
 
 type Moves = Vec<(SliceIndex, AggregatorIndex)>;
@@ -32,13 +35,14 @@ type Moves = Vec<(SliceIndex, AggregatorIndex)>;
 /// The state of placement in the live round.
 #[derive(Default)]
 pub(super) struct PlacementTimers {
-    /// The disk space that a slice needs in the next round, while none is live.
-    expected_costs: Option<SliceCosts>,
+    /// The disk space that a slice needs in the next round, while none is live, and the state that it was computed from.
+    expected_costs: Option<(Version, SliceCosts)>,
     /// Those of a refused round, which may fit once the holders of its step's inputs own their slices.
     refused_costs: Option<SliceCosts>,
     /// The round does not fit on the disks without the lost aggregators.
     is_evacuation_blocked: bool,
     storage_wait: StorageWait,
+    relief: Relief,
 }
 
 /// Returns why an owner that `plan_evacuation` chose cannot fold.
@@ -75,12 +79,20 @@ impl Leader {
         }
         let now = self.clock.get_now();
         let live = self.live.as_ref().zip(state.get_live_round());
+        let has_new_rates = live.is_some_and(|(live, round)| {
+            self.aggregators.sample_rates(round.members.len(), live.count_undecided_sites(), now)
+        });
         let costs = match (live, self.aggregators.replica_plan.costs.clone()) {
             (_, Some(costs)) => costs,
             (Some((_, round)), None) => SliceCosts::new(state, round),
-            (None, None) => (self.placement_timers.expected_costs)
-                .get_or_insert_with(|| SliceCosts::new(state, &state.predict_round()))
-                .clone(),
+            (None, None) => {
+                let expected = &mut self.placement_timers.expected_costs;
+                expected.take_if(|(version, _)| *version != state.version);
+                expected
+                    .get_or_insert_with(|| (state.version, SliceCosts::new(state, &state.predict_round())))
+                    .1
+                    .clone()
+            }
         };
         let shares = Shares::new(&self.aggregators, costs, Aggregator::can_store);
         let lost_slices = self.aggregators.list_lost_slices(live.is_some(), self.is_any_owner_finished(state), now);
@@ -112,18 +124,44 @@ impl Leader {
             self.propose_planned_moves(state, moves, |_| NO_SPACE_CAUSE.into());
         } else if live.is_none_or(|(_, round)| round.members.is_empty()) {
             let moves = plan_balance(&self.aggregators, &shares).unwrap_or_default();
-            self.propose_planned_moves(state, moves, |owner| format!("its relative speed is {:.2}", owner.speed));
-        } else if let Some((live, round)) = live
-            && let Some(LoadShedding { moves, gain_seconds, measured_ms }) =
-                plan_load_shedding(&self.aggregators, shares, live, round)
+            let describe = |owner: &Aggregator| match owner.speed {
+                1.0 => "others have smaller shares".into(),
+                speed => format!("its relative speed is {speed:.2}"),
+            };
+            self.propose_planned_moves(state, moves, describe);
+        } else if let Some(live) = live.filter(|_| has_new_rates)
+            && let Some(ReliefPlan { moves, gain_seconds, speeds }) =
+                self.placement_timers.relief.plan_relief(&self.aggregators, shares, live, now)
         {
+            speeds.into_iter().for_each(|(index, speed)| self.aggregators[index].speed = speed);
             self.propose_planned_moves(state, moves, |owner| {
-                let rate = owner.speed_meter.compute_rates(Some(measured_ms)).map_or(0.0, |rates| rates.peak);
-                format!("it receives only {rate:.0} bytes/s, and the moves should gain {gain_seconds:.1} s")
+                let cause = match owner.speed {
+                    ..1.0 => format!("it receives only {:.0}% of the median rate", 100.0 * owner.speed),
+                    _ => "it has more work left than others".into(),
+                };
+                format!("{cause}, and the moves should gain {gain_seconds:.1} s")
             });
-            // Further moves need a new measurement, so they cannot keep a round from finishing.
-            self.aggregators.update_speeds(Some(measured_ms));
         }
+    }
+
+    pub(super) fn list_placement_warnings(&self) -> impl Iterator<Item = String> {
+        let late_owners = self.placement_timers.relief.late_owners.iter();
+        let late =
+            late_owners.map(|&(index, seconds)| format!("{} ({seconds:.0} s)", self.aggregators[index].spec.name));
+        let entries = self.aggregators.iterate_entries().map(|(_, entry)| entry);
+        let slow = (entries.filter(|entry| entry.can_own() && entry.speed < MIN_UNWARNED_SPEED))
+            .map(|entry| format!("{} ({:.0}%)", entry.spec.name, 100.0 * entry.speed));
+        let remedy = "check the link, the processors and the disk";
+        [
+            format_list(late).map(|names| {
+                format!("the live round ends long after its median aggregator because of {names}; {remedy}")
+            }),
+            format_list(slow).map(|names| {
+                format!("fewer slices are on {names}, by the rate relative to the median aggregator; {remedy}")
+            }),
+        ]
+        .into_iter()
+        .flatten()
     }
 
     fn propose_planned_moves(&mut self, state: &ClusterState, moves: Moves, describe: impl Fn(&Aggregator) -> String) {

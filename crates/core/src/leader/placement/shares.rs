@@ -1,10 +1,18 @@
-//! How many slices each aggregator owns and replicates: in proportion to its speed, as far as disks and memory allow.
+//! How many slices each aggregator owns and replicates: in proportion to its speed, up to a limit, as far as disks and memory allow.
 
 use std::collections::BTreeMap;
 
 use crate::failure_domain::get_failure_domain;
 use crate::leader::aggregators::{Aggregator, AggregatorIndex, Aggregators};
 use crate::leader::capacity::SliceCosts;
+
+/// Unless disk space forces it, no aggregator owns more than this many times the even share of the working ones.
+const MAX_SHARE_FACTOR: f64 = 1.5;
+/// A slower aggregator does not count as working, so that the limit never keeps slices on it. One of two with this speed
+/// leaves the other exactly the limit.
+const MIN_WORKING_SPEED: f64 = 2.0 / MAX_SHARE_FACTOR - 1.0;
+/// The duration of each slice beyond the limit. It exceeds that of all slices at any speed.
+const EXCESS_DURATION: f64 = 1e8;
 
 #[derive(Clone)]
 pub(in crate::leader) struct Share {
@@ -19,12 +27,18 @@ pub(in crate::leader) struct Share {
     /// Each slice beyond this count also needs `SliceCosts::input_bytes`.
     held_input_count: usize,
     slice_limit: usize,
+    /// The limit of `MAX_SHARE_FACTOR`.
+    max_owned_count: usize,
 }
 
 impl Share {
     /// Returns the relative time to fold its slices and `added_count` more.
     pub fn get_duration(&self, added_count: usize) -> f64 {
-        (self.owned_count + added_count) as f64 / self.speed
+        self.compute_duration(self.owned_count + added_count)
+    }
+
+    fn compute_duration(&self, slice_count: usize) -> f64 {
+        slice_count as f64 / self.speed + slice_count.saturating_sub(self.max_owned_count) as f64 * EXCESS_DURATION
     }
 }
 
@@ -33,6 +47,7 @@ pub(in crate::leader) struct Shares {
     /// In the order of the aggregators' indexes.
     pub entries: Vec<Share>,
     domain_count: usize,
+    total_slice_count: usize,
     pub costs: SliceCosts,
 }
 
@@ -59,9 +74,39 @@ impl Shares {
                 available_bytes: costs.compute_charge_limit(aggregator.get_available_bytes()),
                 held_input_count: costs.list_held_inputs(aggregator).map_or(usize::MAX, |slices| slices.len()),
                 slice_limit: aggregator.get_slice_limit(costs.round_size),
+                max_owned_count: usize::MAX,
             });
         }
-        Self { entries, domain_count: domain_indexes.len(), costs }
+        let total_slice_count = aggregators.owners.len();
+        let mut shares = Self { entries, domain_count: domain_indexes.len(), total_slice_count, costs };
+        shares.set_speeds(|index| aggregators[index].speed);
+        shares
+    }
+
+    pub fn set_speeds(&mut self, get_speed: impl Fn(AggregatorIndex) -> f64) {
+        self.entries.iter_mut().for_each(|share| share.speed = get_speed(share.index));
+        let working = self.entries.iter().filter(|share| share.can_own && share.speed >= MIN_WORKING_SPEED);
+        let even_count = self.total_slice_count as f64 / working.count().max(1) as f64;
+        let max_count = (MAX_SHARE_FACTOR * even_count).max(even_count.ceil()) as usize;
+        self.entries.iter_mut().for_each(|share| share.max_owned_count = max_count);
+    }
+
+    pub fn is_below_limit(&self, position: usize) -> bool {
+        self.entries[position].owned_count < self.entries[position].max_owned_count
+    }
+
+    pub fn is_above_limit(&self, position: usize) -> bool {
+        self.entries[position].owned_count > self.entries[position].max_owned_count
+    }
+
+    /// Returns the source and the recipient of the move that evens out the durations most, if one does.
+    fn find_balancing_move(&self) -> Option<(usize, usize)> {
+        let (source, recipient) = (self.find_source(|_| true)?, self.find_recipient(|_| true)?);
+        (self.entries[recipient].get_duration(1) < self.entries[source].get_duration(0)).then_some((source, recipient))
+    }
+
+    pub fn is_uneven(&self) -> bool {
+        self.find_balancing_move().is_some()
     }
 
     pub fn set_free_bytes(&mut self, get_bytes: impl Fn(AggregatorIndex) -> u64) {
@@ -154,9 +199,7 @@ impl Shares {
             let recipient = self.find_recipient(|_| true)?;
             self.entries[recipient].owned_count += 1;
         }
-        while let (Some(source), Some(recipient)) = (self.find_source(|_| true), self.find_recipient(|_| true))
-            && self.entries[recipient].get_duration(1) < self.entries[source].get_duration(0)
-        {
+        while let Some((source, recipient)) = self.find_balancing_move() {
             self.move_slice(source, recipient);
         }
         Some(self)
@@ -185,7 +228,7 @@ impl Shares {
 
     /// Returns a measure that each move of `balance_durations` lowers. Moving only to a lower value excludes cycles.
     pub fn compute_imbalance(&self) -> f64 {
-        self.entries.iter().map(|share| share.owned_count as f64 * share.get_duration(1)).sum()
+        self.entries.iter().flat_map(|share| (1..=share.owned_count).map(|count| share.compute_duration(count))).sum()
     }
 
     /// Adds to `replica_counts` until there is one replica for each slice, or no disk can take another. An
@@ -199,8 +242,9 @@ impl Shares {
         for _ in replica_counts.iter().sum()..slice_count {
             let get_cost = |position: usize| {
                 let (share, count) = (&self.entries[position], replica_counts[position]);
-                (count < slot_counts[position] && copy_counts[share.domain_index] < slice_count)
-                    .then(|| if share.can_own { share.get_duration(count + 1) } else { f64::INFINITY })
+                (count < slot_counts[position] && copy_counts[share.domain_index] < slice_count).then(|| {
+                    if share.can_own { (share.owned_count + count + 1) as f64 / share.speed } else { f64::INFINITY }
+                })
             };
             let Some(position) = find_minimum(self.entries.len(), get_cost) else { return };
             replica_counts[position] += 1;

@@ -271,7 +271,7 @@ impl SiteMonitor {
                 .log_messages
                 .push(format!("{error}; absent_ms={absent_ms} silent_ms={silent_ms} drop_count={count}"));
         }
-        self.mark_saturated_aggregators(aggregators, clock.get_now());
+        self.mark_saturated_aggregators(aggregators);
         let suspects = self.records.iter().filter(|(_, record)| record.is_suspect());
         self.is_any_read_awaited = suspects.clone().any(|(_, record)| record.is_blocked());
         self.suspects = suspects.map(|(&site, _)| site).collect();

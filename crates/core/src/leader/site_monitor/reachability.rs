@@ -9,6 +9,9 @@ use crate::protocol::control::LONG_POLL_MS;
 use crate::protocol::report::SiteReport;
 use crate::site_waits::are_others_responsive;
 
+/// More sites than this do not fail on the same aggregator because of their own uplinks.
+const MAX_CONGESTED_SITE_COUNT: usize = 2;
+
 impl SiteRecord {
     /// A site cannot see a loss beyond a proxy, a gateway or another rank. If it has sent all that it could, and an
     /// aggregator still waits, that path has failed too.
@@ -33,6 +36,8 @@ impl SiteRecord {
 #[derive(Default)]
 struct PathFailures {
     site_ages_ms: Vec<u64>,
+    /// When one of those sites last sent a payload to any aggregator.
+    progressed_at: u64,
     /// The longest loss of one site's payloads, if no other site's have arrived since it began. Pongs do not show that
     /// large packets pass, so then no site is known to reach the aggregator.
     loss_age_ms: Option<u64>,
@@ -65,6 +70,7 @@ fn collect_path_failures(
         {
             let (failures, age_ms) = (path_failures.entry(index).or_default(), confirmed_at - since);
             failures.site_ages_ms.push(age_ms);
+            failures.progressed_at = failures.progressed_at.max(record.progressed_at);
             if !record.lossy_aggregators.contains(&index) {
                 continue;
             }
@@ -112,7 +118,8 @@ pub(super) fn exclude_unreachable_aggregators(
     let median_rate =
         aggregators.compute_median(|_, progress| Some(progress.wait_report.total_rate as f64)).unwrap_or(0.0);
     let (mut suspected_aggregators, mut timeouts) = (BTreeSet::new(), Vec::new());
-    for (index, PathFailures { mut site_ages_ms, loss_age_ms, repeated_loss_count, mut peer_ages_ms }) in path_failures
+    for (index, PathFailures { mut site_ages_ms, progressed_at, loss_age_ms, repeated_loss_count, mut peer_ages_ms }) in
+        path_failures
     {
         let aggregator = &aggregators[index];
         let wait_report = aggregator.progress.as_ref().map(|progress| &progress.wait_report);
@@ -121,12 +128,18 @@ pub(super) fn exclude_unreachable_aggregators(
         let expected_count = wait_report.map_or(0, |wait_report| wait_report.expected_count as usize);
         let min_site_count =
             expected_count.div_ceil(FEW_SITES_DIVISOR).max(1 + usize::from(is_reached || repeated_loss_count > 0));
+        // Connections lose their packets for many seconds on a site's own full uplink, so a few sites must first have
+        // nothing else to send. That delays no other aggregator's work.
+        let others = aggregators.iterate_entries().filter(|&(other, _)| other != index);
+        let sent_at = others.map(|(_, other)| other.delivered_at).max().unwrap_or(0).min(progressed_at);
+        let may_be_uplink =
+            site_ages_ms.len() <= MAX_CONGESTED_SITE_COUNT && now - sent_at < limits.poll_ms + PARTITION_TIMEOUT_MS;
         let failures = [
-            (find_common_age_ms(&mut site_ages_ms, min_site_count), is_reached),
-            (loss_age_ms, true),
-            (find_common_age_ms(&mut peer_ages_ms, min_peer_count), is_any_receiving),
+            (find_common_age_ms(&mut site_ages_ms, min_site_count), is_reached, may_be_uplink),
+            (loss_age_ms, true, may_be_uplink),
+            (find_common_age_ms(&mut peer_ages_ms, min_peer_count), is_any_receiving, false),
         ];
-        for (age_ms, may_be_busy) in failures {
+        for (age_ms, may_be_busy, is_deferred) in failures {
             let Some(age_ms) = age_ms else { continue };
             suspected_aggregators.insert(index);
             // Dials fail in the queue of a full link. Others may share that link, on which their rates are very uneven.
@@ -136,7 +149,13 @@ pub(super) fn exclude_unreachable_aggregators(
             // An aggregator that may only be busy has as long as a site.
             let timeout_ms =
                 if may_be_busy || !are_others_reached { limits.get_timeout_ms() } else { PARTITION_TIMEOUT_MS };
-            timeouts.push((index, age_ms, timeout_ms, site_ages_ms.len(), peer_ages_ms.len()));
+            timeouts.extend((!is_deferred).then_some((
+                index,
+                age_ms,
+                timeout_ms,
+                site_ages_ms.len(),
+                peer_ages_ms.len(),
+            )));
         }
     }
     for (index, age_ms, timeout_ms, site_count, peer_count) in timeouts {

@@ -65,15 +65,13 @@ impl SiteMonitor {
     }
 
     /// The rate of an aggregator that waits mostly for connections or for stragglers says nothing about its speed.
-    pub(super) fn mark_saturated_aggregators(&self, aggregators: &mut Aggregators, now: u64) {
-        let is_overloaded = aggregators.are_most_starved(now);
+    pub(super) fn mark_saturated_aggregators(&self, aggregators: &mut Aggregators) {
         let is_straggler = |wait: &&SiteWait| {
             wait.is_straggling() && self.records.get(&wait.site).is_some_and(|record| record.is_straggler)
         };
         for (_, aggregator) in aggregators.iterate_entries_mut() {
             let Some(RoundProgress { wait_report: report, .. }) = &aggregator.progress else { continue };
             aggregator.speed_meter.is_saturated = report.is_receiving
-                && !is_overloaded
                 && 2 * report.waits.iter().filter(|wait| !wait.is_connected).count() < report.waits.len().max(1)
                 && 2 * report.waits.iter().filter(is_straggler).count() < report.awaited_count.max(1) as usize;
         }

@@ -51,6 +51,8 @@ struct Script {
     cold: ColdInventory,
     resources: Resources,
     progress: RoundProgress,
+    /// Its rate in a timed round is not that of its own `max_ingress`.
+    is_unthrottled: bool,
     /// The mean bytes per second since the opening, in a timed round.
     mean_rate: f64,
 }

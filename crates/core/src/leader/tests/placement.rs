@@ -1,8 +1,8 @@
 //! Moves, repair, and draining and removing aggregators.
 
 use super::*;
-use crate::cluster::ClusterState;
 use crate::cluster::tests::LANE_COUNT;
+use crate::cluster::{ClusterState, SliceMove};
 use crate::geometry::{Geometry, RoundKind};
 use crate::protocol::report::{SUM_FILE_OVERHEAD_BYTES, SiteWait};
 use crate::protocol::view::NodeState;
@@ -238,13 +238,14 @@ fn advance_timed_round(harness: &mut Harness, seconds: u64) {
         let state = &harness.fixture.state;
         let slice_bytes = get_share_bytes(state) / 8.0;
         let elapsed_seconds = (harness.fixture.now_ms - harness.fixture.get_round().opened_at_ms) as f64 / 1000.0;
-        for (index, Script { mean_rate, progress, .. }) in harness.scripts.iter_mut().enumerate() {
+        for (index, Script { mean_rate, progress, is_unthrottled, .. }) in harness.scripts.iter_mut().enumerate() {
             let done_count = *mean_rate * elapsed_seconds / slice_bytes;
             let owned = (0..32).filter(|&slice| state.shards[slice as usize].owner == get_name(index));
             let get_progress = |(rank, slice)| (SliceIndex(slice), (done_count - rank as f64).clamp(0.0, 1.0) as f32);
             progress.slices = owned.enumerate().map(get_progress).collect();
             progress.share_bytes = (progress.slices.len() as f64 * slice_bytes / 2.0) as u64;
             progress.times.network_ms = (1000.0 * elapsed_seconds) as u64;
+            progress.throttled_ms = if *is_unthrottled { 0 } else { progress.times.network_ms };
             progress.received_bytes = (done_count * slice_bytes) as u64;
             progress.remaining_bytes = ((progress.slices.len() as f64 - done_count) * slice_bytes) as u64;
         }
@@ -253,16 +254,18 @@ fn advance_timed_round(harness: &mut Harness, seconds: u64) {
 }
 
 #[test]
-fn move_slices_from_degraded_aggregators_and_keep_the_shares_for_the_next_round_and_leader() {
+fn move_slices_from_degraded_aggregators_and_keep_the_shares_for_the_next_round_but_not_the_next_leader() {
     let mut harness = start_timed_round([0.75, 1.0, 0.75, 1.5]);
     advance_timed_round(&mut harness, 40);
     assert_eq!(harness.count_slices(), [6, 8, 6, 12]);
     assert!(harness.has_logged(&format!("moving slices from {} because it receives only", get_name(0))));
     harness.finish_pass(0);
+    harness.run_for(1000);
+    assert_eq!(harness.count_slices(), [6, 8, 6, 12]);
     harness.replace_leader();
     harness.run_for(1000);
     harness.start_round(None);
-    assert_eq!(harness.count_slices(), [6, 8, 6, 12]);
+    assert_eq!(harness.count_slices(), [8; 4]);
 }
 
 #[test]
@@ -467,4 +470,83 @@ fn wait_for_an_aggregator_that_dials_a_new_leader_again() {
     harness.leader.set_connected_aggregators(|name| *name != get_name(0));
     harness.run_for(10_000);
     assert_eq!(harness.count_slices(), [8; 4]);
+}
+
+#[test]
+fn give_no_larger_share_to_the_owner_that_has_the_uplinks_to_itself_at_the_end() {
+    let mut harness = start_timed_round([1.0; 4]);
+    advance_timed_round(&mut harness, 20);
+    harness.scripts[0].progress.remaining_bytes = 1;
+    harness.scripts[1..].iter_mut().for_each(|script| script.progress.remaining_bytes = 0);
+    harness.run_scripted(20, |harness, _| {
+        let progress = &mut harness.scripts[0].progress;
+        progress.received_bytes += progress.share_bytes / 10;
+        progress.times.network_ms += 1000;
+        harness.scripts[1..].iter_mut().for_each(|script| script.progress.times.idle_ms += 1000);
+    });
+    harness.finish_pass(0);
+    assert_eq!(harness.count_slices(), [8; 4]);
+}
+
+#[test]
+fn limit_the_share_of_a_very_fast_aggregator_and_forget_its_speed_unless_rounds_confirm_it() {
+    let mut harness = start_timed_round([1.0, 1.0, 1.0, 5.0]);
+    advance_timed_round(&mut harness, 15);
+    harness.finish_pass(0);
+    assert_eq!(harness.count_slices()[3], 12);
+    harness.scripts.iter_mut().for_each(|script| script.progress = RoundProgress::default());
+    (0..5).for_each(|_| harness.run_round());
+    assert_eq!(harness.count_slices(), [8; 4]);
+}
+
+#[test]
+fn keep_even_shares_when_a_few_uplinks_serve_the_aggregators_unevenly() {
+    let mut harness = start_timed_round([0.5, 1.0, 1.0, 1.8]);
+    harness.scripts.iter_mut().for_each(|script| script.is_unthrottled = true);
+    advance_timed_round(&mut harness, 45);
+    harness.finish_pass(0);
+    assert!(!harness.has_logged("moving slices"));
+}
+
+#[test]
+fn even_out_inherited_shares_between_rounds_and_during_one() {
+    for is_round_live in [false, true] {
+        let mut harness = if is_round_live { start_timed_round([1.0; 4]) } else { Harness::new(2, 4, 32) };
+        let shards = (0..).map(SliceIndex).zip(&harness.fixture.state.shards).skip(8).step_by(2);
+        let moves = shards.map(|(slice, shard)| SliceMove { slice, epoch: shard.epoch, owner: get_name(0) }).collect();
+        harness.fixture.commit(Command::MoveSlices(moves));
+        assert_eq!(harness.count_slices(), [20, 4, 4, 4]);
+        harness.replace_leader();
+        match is_round_live {
+            true => advance_timed_round(&mut harness, 10),
+            false => harness.run_for(1000),
+        }
+        assert_eq!(harness.count_slices(), [8; 4], "is_round_live={is_round_live}");
+    }
+}
+
+#[test]
+fn give_slices_back_to_a_returned_aggregator_while_the_others_lack_cpu_time() {
+    let mut harness = start_timed_round([1.0; 4]);
+    harness.scripts[0].is_silent = true;
+    harness.leader.set_connected_aggregators(|name| *name != get_name(0));
+    advance_timed_round(&mut harness, 3);
+    assert_eq!(harness.count_slices()[0], 0);
+    harness.scripts.iter_mut().for_each(|script| (script.is_silent, script.is_starved) = (false, true));
+    harness.leader.set_connected_aggregators(|_| true);
+    advance_timed_round(&mut harness, 10);
+    assert!((7..=8).contains(&harness.count_slices()[0]), "{:?}", harness.count_slices());
+}
+
+#[test]
+fn warn_of_a_late_owner_that_no_disk_can_relieve_and_of_a_slow_one() {
+    for (is_disk_full, expected) in [(true, "the live round ends long after"), (false, "fewer slices are on")] {
+        let mut harness = start_timed_round([0.3, 1.0, 1.0, 1.0]);
+        for script in harness.scripts.iter_mut().filter(|_| is_disk_full) {
+            script.resources.disk_available_bytes = 2 * (LANE_COUNT + 8 * SUM_FILE_OVERHEAD_BYTES);
+        }
+        advance_timed_round(&mut harness, 40);
+        let warnings = harness.get_status().warnings;
+        assert!(warnings.iter().any(|it| it.starts_with(expected) && it.contains(&get_name(0))), "{warnings:?}");
+    }
 }
