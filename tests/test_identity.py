@@ -191,3 +191,14 @@ def test_aggregator_closes_a_connection_without_a_certificate(cluster):
     address = get_node_address(cluster, "aggregator-0")
     with pytest.raises(OSError, match=r"(?i)certificate|reset|EOF"), contextlib.ExitStack() as stack:
         stack.enter_context(open_connection(address, create_tls_context(None))).recv(1)
+
+
+def test_revoked_site_learns_the_outcome_of_a_cold_round(start_cluster, workload):
+    # With this many slices, the coordinators keep only the last 2 to 4 rounds in memory.
+    cluster = start_cluster(workload.model_path, [1, 2], coordinators=1, aggregators=2, slices=512)
+    round_number = cluster.run_round({1: workload.paths[1]}, workload.weights)
+    cluster.run_command("site", "revoke", 1).expect_success()
+    for _ in range(6):
+        cluster.run_round({2: workload.paths[2]})
+    workload.start_submit(cluster, 1, round_number).wait_for_exit().expect_success()
+    assert workload.start_submit(cluster, 1, 2).wait_for_exit().last_line["error"] == "unauthorized"

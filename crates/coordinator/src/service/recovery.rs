@@ -77,6 +77,11 @@ pub async fn recover_state(
     let heads = list_reachable_heads(&raft_node, &mut reports).await;
     let lost_logs = read_lost_logs(&raft_node, &heads).await?;
     lost_logs.iter().try_for_each(|(_, configuration)| configuration.get_revocations().check_identity(&caller))?;
+    let own_role = machine.read_state().build_configuration().find_role(&caller);
+    let roles = lost_logs.iter().filter_map(|(_, configuration)| configuration.find_role(&caller)).chain(own_role);
+    if let Some(role) = roles.max().filter(|role| !role.is_admin()) {
+        return Err(Error::new(ErrorCode::Unauthorized, format!("{caller} has the role {role}, and this needs admin")));
+    }
     let skipped: BTreeSet<_> = {
         let state = machine.read_state();
         // A concurrent request has ended the check. The aggregators have moved on since `reports`.
@@ -98,12 +103,16 @@ pub async fn recover_state(
             );
             return Err(Error::new(ErrorCode::Conflict, message));
         }
+        if !options.skip_silent {
+            state.check_node_names(&lost_logs)?;
+        }
         silent.into_iter().map(|spec| spec.name.clone()).collect()
     };
     let is_restart =
         continuity != Continuity::Unknown && (options.trust_disks || reports.has_quorum(&machine.read_state()));
     if machine.read_state().get_suspension().is_none() && (skipped.is_empty() || is_restart) {
-        let command = Command::Timeline(TimelineCommand::Begin(TimelineId(rand::random())));
+        let is_copy = continuity == Continuity::Unknown;
+        let command = Command::Timeline(machine.read_state().build_beginning(TimelineId(rand::random()), is_copy));
         return propose_command_as(&raft_node, (!skipped.is_empty()).then_some(caller), command).await;
     }
     if let Some(node) = outdated_node {

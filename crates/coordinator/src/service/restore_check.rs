@@ -149,7 +149,9 @@ impl RestoreCheck {
         // A reelection can pass between two reviews, and a decision confirms only `term`.
         while raft.is_leader() && get_metrics(raft).current_term <= term {
             if !has_begun_timeline(&machine.read_state(), self.timeline) && self.is_confirmed() {
-                let _ = propose_command(&self.raft_node, TimelineCommand::Begin(TimelineId(rand::random()))).await;
+                let is_copy = *self.continuity.lock() == Continuity::Unknown;
+                let command = machine.read_state().build_beginning(TimelineId(rand::random()), is_copy);
+                let _ = propose_command(&self.raft_node, command).await;
             }
             if has_begun_timeline(&machine.read_state(), self.timeline) {
                 fail::fail_point!("election-after-restore-check", |_| false);

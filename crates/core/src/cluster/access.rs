@@ -10,12 +10,15 @@ use super::{ClusterState, FeatureVersion, Outcome, Site, check_argument};
 use crate::error::{Error, ErrorCode, Result};
 use crate::gateway::build_routed_address;
 use crate::identity::{FIRST_OPERATOR_NAME, Identity, OperatorRevocation};
+use crate::ids::UnixMillis;
 use crate::protocol::access::{AccessChange, AccessView, CertificateRecord, OperatorInfo, TrustedCas};
 use crate::role::OperatorRole;
 use crate::settings::NodeSpec;
 
 const MAX_OPERATOR_COUNT: usize = 10_000;
 const MAX_TIMED_GENERATION: u64 = 4_000_000_000;
+/// Twice the day by which the coordinators' wall clocks may differ.
+const CLOCK_MARGIN_MS: u64 = 2 * 86_400_000;
 const MAX_CACHE_COUNT: usize = 32;
 const MAX_NAME_BYTES: usize = 40;
 
@@ -23,12 +26,15 @@ const MAX_NAME_BYTES: usize = 40;
 pub(crate) struct Access {
     operators: BTreeMap<String, Operator>,
     pub trusted_cas: TrustedCas,
-    gateway: Option<String>,
+    pub(super) gateway: Option<String>,
     #[serde(default)]
     pub(super) events: Vec<AccessEvent>,
     /// The URLs of the HTTP caches that readers are offered.
     #[serde(default)]
-    caches: BTreeSet<String>,
+    pub(super) caches: BTreeSet<String>,
+    /// No log that `recover --skip-silent` has skipped can have reached this generation by its clock.
+    #[serde(default)]
+    skipped_generation: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -38,6 +44,9 @@ struct Operator {
     /// That of its newest certificate.
     #[serde(default, skip_serializing_if = "OperatorRole::is_admin")]
     role: OperatorRole,
+    /// The cluster knows it only from its revocation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    was_never_added: bool,
 }
 
 impl Default for Access {
@@ -49,13 +58,24 @@ impl Default for Access {
             gateway: None,
             events: Vec::new(),
             caches: BTreeSet::new(),
+            skipped_generation: 0,
         }
     }
 }
 
+fn convert_to_generation(time_ms: UnixMillis) -> u32 {
+    (time_ms / 1000).min(MAX_TIMED_GENERATION) as u32
+}
+
 impl Access {
-    pub fn has_operator(&self, name: &str) -> bool {
-        self.operators.get(name).is_some_and(|operator| !operator.is_revoked)
+    /// Returns `None` for a name that is unknown or revoked. A certificate with another role is from a lost log.
+    pub fn find_role(&self, name: &str) -> Option<OperatorRole> {
+        self.operators.get(name).filter(|operator| !operator.is_revoked).map(|operator| operator.role)
+    }
+
+    pub(super) fn skip_generations(&mut self, wall_time_ms: UnixMillis) {
+        let generation = convert_to_generation(wall_time_ms.saturating_add(CLOCK_MARGIN_MS));
+        self.skipped_generation = self.skipped_generation.max(generation);
     }
 
     /// The earlier profiles of `name` keep their role until they are revoked.
@@ -110,6 +130,12 @@ impl ClusterState {
                     );
                     return Err(Error::new(ErrorCode::Conflict, message));
                 }
+                // A lost log may have added the name.
+                if self.has_feature_version(FeatureVersion::V8) {
+                    self.check_operator_name(&name)?;
+                    let unknown = Operator { was_never_added: true, ..Operator::default() };
+                    self.access.operators.entry(name.clone()).or_insert(unknown);
+                }
                 self.revoke_operator(name)?
             }
             (AccessChange::RotateCa { ca_count }, _) => {
@@ -134,10 +160,11 @@ impl ClusterState {
 
     /// Generations follow the time in seconds, so that a restored log neither reuses nor fails to revoke a lost one.
     pub(super) fn compute_min_generation(&self) -> u32 {
-        if self.is_upgraded() { (self.applied_at_ms / 1000).min(MAX_TIMED_GENERATION) as u32 } else { 0 }
+        if self.is_upgraded() { convert_to_generation(self.applied_at_ms).max(self.access.skipped_generation) } else { 0 }
     }
 
-    fn add_operator(&mut self, caller: &Identity, name: String, role: OperatorRole) -> Result<Outcome> {
+    /// Fails unless `name` is or can become that of an operator.
+    fn check_operator_name(&self, name: &str) -> Result<()> {
         let is_valid = name.len() <= MAX_NAME_BYTES
             && name.starts_with(|c: char| c.is_ascii_alphanumeric())
             && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-@".contains(c));
@@ -147,14 +174,24 @@ impl ClusterState {
                  start with a letter or digit"
             )
         })?;
-        let min_generation = self.compute_min_generation();
-        let operators = &mut self.access.operators;
-        check_argument(operators.len() < MAX_OPERATOR_COUNT || operators.contains_key(&name), || {
+        let operators = &self.access.operators;
+        check_argument(operators.len() < MAX_OPERATOR_COUNT || operators.contains_key(name), || {
             format!("the cluster is at its limit of {MAX_OPERATOR_COUNT} operator names")
-        })?;
-        let operator = operators.entry(name.clone()).or_default();
+        })
+    }
+
+    fn add_operator(&mut self, caller: &Identity, name: String, role: OperatorRole) -> Result<Outcome> {
+        self.check_operator_name(&name)?;
+        let is_new = self.access.find_role(&name).is_none();
+        self.access.operators.entry(name.clone()).or_default();
+        // A lost log may have issued certificates for the name.
+        if is_new && self.has_feature_version(FeatureVersion::V8) {
+            self.revoke_generations(&name, None)?;
+        }
+        let min_generation = self.compute_min_generation();
+        let operator = self.access.operators.entry(name.clone()).or_default();
         *operator =
-            Operator { last_generation: operator.last_generation.max(min_generation) + 1, is_revoked: false, role };
+            Operator { last_generation: operator.last_generation.max(min_generation) + 1, is_revoked: false, role, was_never_added: false };
         let (generation, first_ca_index) = (operator.last_generation, self.access.trusted_cas.first_index);
         self.record_access_event(Change::AdmitOperator { name, generation, issuer: caller.clone(), first_ca_index });
         Ok(Outcome::Generation(generation))
@@ -233,6 +270,7 @@ impl ClusterState {
             name: name.clone(),
             role: operator.role,
             is_revoked: operator.is_revoked,
+            was_never_added: operator.was_never_added,
             expires_at_ms: (self.find_certificate(&Identity::build_operator(name, 0).to_string()))
                 .map(|record| record.expires_at_ms),
         };
@@ -252,9 +290,20 @@ impl ClusterState {
         revocations: BTreeMap<String, OperatorRevocation>,
         lost: &LostSettings,
     ) {
+        self.access.skipped_generation = self.access.skipped_generation.max(other.skipped_generation);
+        let mut revocations = Vec::from_iter(revocations);
         for (name, operator) in other.operators {
+            // The certificates with the role that does not stay must not outlast it on the aggregators.
+            let replaced = self.access.operators.get(&name).filter(|own| own.role != operator.role);
+            if let Some(own) = replaced.filter(|_| self.has_feature_version(FeatureVersion::V8)) {
+                let last_generation = own.last_generation.min(operator.last_generation);
+                revocations.push((name.clone(), OperatorRevocation { last_generation, kept_generation: None }));
+            }
             let own = self.access.operators.entry(name).or_insert(operator);
-            *own = std::cmp::max_by_key(*own, operator, |entry| (entry.last_generation, entry.is_revoked));
+            *own = Operator {
+                was_never_added: own.was_never_added && operator.was_never_added,
+                ..std::cmp::max_by_key(*own, operator, |entry| (entry.last_generation, entry.is_revoked))
+            };
         }
         for (name, revocation) in revocations {
             let own = self.revocations.operators.entry(name).or_insert(revocation);

@@ -2,11 +2,14 @@
 //!
 //! A cold round's record never changes, so the evaluations are stored beside the rounds, as a part of the `Configuration`.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, Round};
+use super::restore::causality::SettingChange;
+use super::restore::setting_changes::Setting;
+use super::{ClusterState, FeatureVersion, Round, Timelines};
 use crate::error::{Error, ErrorCode, Result};
 use crate::geometry::RoundKind;
 use crate::identity::Identity;
@@ -19,24 +22,20 @@ const MAX_EVALUATED_ROUND_COUNT: usize = 1024;
 /// Marks a publish of `shardfold.flower` whose arrays a wrapper only evaluates.
 const EVALUATION_MARK: &str = "is_flower_evaluation";
 
-/// Each value has the time of its entry, by which a merge of two logs keeps the later one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Evaluations(BTreeMap<RoundId, BTreeMap<String, (MetricValue, UnixMillis)>>);
+pub(super) struct Evaluations(BTreeMap<RoundId, BTreeMap<String, Evaluation>>);
+
+/// A value, the time of its entry and, from feature version 8 on, that entry. A merge of two logs keeps the later value.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Evaluation(
+    MetricValue,
+    UnixMillis,
+    #[serde(default, skip_serializing_if = "Option::is_none")] Option<SettingChange>,
+);
 
 impl Evaluations {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
-    }
-
-    pub fn merge_values(&mut self, other: Self) {
-        for (id, values) in other.0 {
-            let own = self.0.entry(id).or_default();
-            for (name, entry) in values {
-                let known = own.entry(name).or_insert(entry);
-                *known = std::cmp::max_by_key(*known, entry, |&(_, time_ms)| time_ms);
-            }
-        }
-        self.evict_rounds();
     }
 
     fn evict_rounds(&mut self) {
@@ -69,6 +68,31 @@ impl Round {
 }
 
 impl ClusterState {
+    /// Adds the evaluations of the lost log of `timelines`. Call it before the timelines are merged.
+    pub(super) fn merge_evaluations(&mut self, other: Evaluations, timelines: &Timelines, has_forked: bool) {
+        let is_causal = self.has_feature_version(FeatureVersion::V8);
+        for (id, values) in other.0 {
+            let own_values = self.evaluations.0.entry(id).or_default();
+            for (name, lost) in values {
+                let key = Setting::Metric(id, &name).build_key();
+                let own = own_values.entry(name).or_insert(lost);
+                let order = match (own.2, lost.2) {
+                    _ if !is_causal => None,
+                    _ if !has_forked => Some(Ordering::Less),
+                    (Some(own), Some(lost)) => self.timelines.order_changes(own, timelines, lost),
+                    (own, lost) => Some(own.is_some().cmp(&lost.is_some())).filter(|order| order.is_ne()),
+                };
+                if is_causal && order.is_none() && own.0 != lost.0 {
+                    self.timelines.undecided_settings.insert(key);
+                }
+                if order.unwrap_or(own.1.cmp(&lost.1)).is_le() {
+                    *own = lost;
+                }
+            }
+        }
+        self.evaluations.evict_rounds();
+    }
+
     /// Adds `metrics` to the evaluation of round `id`, or replaces the values of their names.
     pub(super) fn attach_metrics(&mut self, id: RoundId, metrics: MetricValues) -> Result<()> {
         check_metrics(&metrics)?;
@@ -87,8 +111,15 @@ impl ClusterState {
             return Err(Error::new(ErrorCode::Expired, message));
         }
         let mut values = self.evaluations.0.get(&id).cloned().unwrap_or_default();
-        values.extend(metrics.into_iter().map(|(name, value)| (name, (value, self.applied_at_ms))));
-        check_metric_count(values.len())?;
+        let (keys, stored_count) =
+            (Vec::from_iter(metrics.keys().map(|name| Setting::Metric(id, name).build_key())), values.len());
+        let change = self.has_feature_version(FeatureVersion::V8).then(|| self.build_setting_change());
+        values.extend(metrics.into_iter().map(|(name, value)| (name, Evaluation(value, self.applied_at_ms, change))));
+        // A merge can exceed the limit, and those values must stay replaceable.
+        if values.len() > stored_count || change.is_none() {
+            check_metric_count(values.len())?;
+        }
+        keys.iter().for_each(|key| _ = self.timelines.undecided_settings.remove(key));
         self.evaluations.0.extend((!values.is_empty()).then_some((id, values)));
         self.evaluations.evict_rounds();
         Ok(())
@@ -105,7 +136,7 @@ impl ClusterState {
 
     pub fn get_evaluation(&self, id: RoundId) -> MetricValues {
         let values = self.evaluations.0.get(&id).into_iter().flatten();
-        values.map(|(name, &(value, _))| (name.clone(), value)).collect()
+        values.map(|(name, &Evaluation(value, ..))| (name.clone(), value)).collect()
     }
 
     /// Returns the evaluations of the `limit` highest rounds that have one, highest first.

@@ -48,7 +48,7 @@ impl Node {
         self.registration.is_some() || self.may_have_registered
     }
 
-    fn is_active_aggregator(&self) -> bool {
+    pub(super) fn is_active_aggregator(&self) -> bool {
         self.spec.role == NodeRole::Aggregator && !self.is_draining
     }
 }
@@ -114,6 +114,7 @@ impl ClusterState {
         self.nodes.entry(name.clone()).or_insert_with(|| Node::new(spec.clone()));
         self.change_node(name).is_draining = false;
         self.timelines.deferred_removals.remove(name);
+        self.timelines.node_conflicts.remove(name);
         Ok(())
     }
 
@@ -124,6 +125,7 @@ impl ClusterState {
         })?;
         self.check_remaining_nodes(node)?;
         self.change_node(name).is_draining = true;
+        self.timelines.node_conflicts.remove(name);
         Ok(())
     }
 
@@ -143,6 +145,7 @@ impl ClusterState {
         }
         self.resolve_skipped_aggregator(name);
         self.revocations.removed_nodes.insert(name.into());
+        self.timelines.node_conflicts.remove(name);
         (self.nodes_changed_at, self.revocations_changed_at) = (self.version, self.version);
         Ok(())
     }

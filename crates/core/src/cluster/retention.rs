@@ -204,7 +204,7 @@ impl ClusterState {
             self.find_latest_readable_round(&site).filter(|_| self.has_feature_version(FeatureVersion::V4));
         old.filter(|&id| !self.is_unarchived(id) && Some(id) != site_round && !self.precedes_skipped_log(id))
             .filter(|&id| {
-                !self.is_pinned(id) && !self.is_step_base(id) && is_candidate(id) && !self.has_needed_frozen_tensors(id)
+                !self.is_pinned(id) && !self.is_live_base(id) && is_candidate(id) && !self.has_needed_frozen_tensors(id)
             })
             .take(limit)
             .collect()

@@ -19,6 +19,9 @@ pub struct Site {
     pub name: Option<String>,
     pub max_weight: Option<u64>,
     pub is_revoked: bool,
+    /// The cluster knows it only from its revocation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_never_added: bool,
     pub consecutive_drop_count: u32,
     invitation: Option<StoredInvitation>,
 }
@@ -37,6 +40,10 @@ struct StoredInvitation {
 impl Site {
     pub fn has_open_invitation(&self, now_ms: UnixMillis) -> bool {
         self.invitation.as_ref().is_some_and(|stored| stored.request_hash.is_none() && now_ms < stored.expires_at_ms)
+    }
+
+    pub(super) fn get_invitation_hash(&self) -> Option<Digest> {
+        self.invitation.as_ref().map(|stored| stored.secret_hash)
     }
 
     /// Returns whether the site has received nothing but unused invitations since it was added or revoked.
@@ -88,6 +95,20 @@ impl ClusterState {
         Identity::Site { site, generation: self.revocations.site_generations.get(&site).copied().unwrap_or(0) }
     }
 
+    fn check_site_count(&self, added: impl Iterator<Item = SiteId>) -> Result<()> {
+        let site_count = self.sites.len() + added.filter(|site| !self.sites.contains_key(site)).count();
+        check_argument(site_count <= MAX_SITE_COUNT, || {
+            format!("{site_count} sites are above the limit of {MAX_SITE_COUNT}")
+        })
+    }
+
+    /// Revokes the certificates of the site up to its current generation, or `min_generation` if that is higher.
+    fn raise_site_generation(&mut self, id: SiteId, min_generation: u32) {
+        let generation = self.revocations.site_generations.entry(id).or_default();
+        *generation = min_generation.max(*generation) + 1;
+        self.revocations_changed_at = self.version;
+    }
+
     pub(super) fn add_sites(&mut self, new_sites: Vec<NewSite>) -> Result<()> {
         for NewSite { site, name, max_weight, .. } in &new_sites {
             check_max_weight(*max_weight)?;
@@ -95,15 +116,19 @@ impl ClusterState {
                 format!("the name of site {site} is longer than {MAX_NAME_BYTES} bytes")
             })?;
         }
-        let site_count = self.sites.len() + new_sites.iter().filter(|new| !self.sites.contains_key(&new.site)).count();
-        check_argument(site_count <= MAX_SITE_COUNT, || {
-            format!("{site_count} sites are above the limit of {MAX_SITE_COUNT}")
-        })?;
+        self.check_site_count(new_sites.iter().map(|new| new.site))?;
         for new in new_sites {
+            // A skipped log may have issued certificates for the ID.
+            if self.has_feature_version(FeatureVersion::V8)
+                && !self.timelines.skipped_log.is_empty()
+                && self.sites.get(&new.site).is_none_or(|site| site.is_revoked)
+            {
+                self.raise_site_generation(new.site, self.compute_min_generation());
+            }
             let has_earlier_key = self.has_feature_version(FeatureVersion::V4)
                 && self.sites.get(&new.site).is_some_and(|site| !site.is_revoked && !site.is_only_invited());
             let site = self.sites.entry(new.site).or_default();
-            site.is_revoked = false;
+            (site.is_revoked, site.was_never_added) = (false, false);
             site.name = new.name.or(site.name.take());
             site.max_weight = new.max_weight.or(site.max_weight);
             // A repeated request must not reopen an invitation that was used in between.
@@ -139,6 +164,11 @@ impl ClusterState {
 
     /// Also removes the site from the live round, unless it is accepted.
     pub(super) fn revoke_site(&mut self, id: SiteId) -> Result<()> {
+        // A lost log may have added the ID.
+        if self.has_feature_version(FeatureVersion::V8) {
+            self.check_site_count([id].into_iter())?;
+            self.sites.entry(id).or_insert(Site { was_never_added: true, ..Site::default() });
+        }
         let is_revoked = self.get_site(id)?.is_revoked;
         self.record_access_event(Change::RevokeSite(id));
         // A lost log may have admitted the site again, with any generation up to the current time.
@@ -148,9 +178,7 @@ impl ClusterState {
         }
         let site = self.sites.entry(id).or_default();
         (site.is_revoked, site.invitation) = (true, None);
-        let generation = self.revocations.site_generations.entry(id).or_default();
-        *generation = min_generation.unwrap_or(0).max(*generation) + 1;
-        self.revocations_changed_at = self.version;
+        self.raise_site_generation(id, min_generation.unwrap_or(0));
         if is_revoked || self.get_live_round().is_none_or(|round| round.shape.kind.is_publish()) {
             return Ok(());
         }

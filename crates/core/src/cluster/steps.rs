@@ -172,7 +172,13 @@ impl ClusterState {
         })
     }
 
-    /// Returns whether the live round's step reads round `id`, which must then not be deleted.
+    /// Returns whether the live round or its sites need round `id`, which must then not be deleted.
+    pub(super) fn is_live_base(&self, id: RoundId) -> bool {
+        let is_base = |round: &Round| round.base == Some(id) || round.update_rules.stale_bases.contains(&id);
+        self.is_step_base(id) || self.has_feature_version(FeatureVersion::V8) && self.get_live_round().is_some_and(is_base)
+    }
+
+    /// Returns whether the live round's step reads round `id`.
     pub(super) fn is_step_base(&self, id: RoundId) -> bool {
         self.get_live_round().is_some_and(|round| round.get_step_base() == Some(id))
     }

@@ -481,3 +481,25 @@ fn concurrent_drains_leave_two_failure_domains() {
     let removal = Command::RemoveNode { node: get_name(1), checked_at: None };
     assert_eq!(fixture.get_error_code(removal), ErrorCode::Conflict);
 }
+
+#[test]
+fn bases_of_the_live_round_are_neither_deleted_nor_expired() {
+    let mut fixture = Fixture::new(1, 2, 1);
+    for base in [None, Some(1), Some(2), None, None] {
+        fixture.open_round(RoundOptions { base: base.map(RoundId), ..build_options(None) });
+        let mut offer = fixture.build_offer_command(1);
+        if let Command::Offer { base: declared, .. } = &mut offer {
+            *declared = base.map(RoundId);
+        }
+        fixture.commit(offer);
+        fixture.accept_pass(0);
+    }
+    fixture.open_round(RoundOptions { base: Some(RoundId(3)), max_staleness: 1, ..build_options(None) });
+    for round in [2, 3].map(RoundId) {
+        let deletion = Command::ChangeRound { round, change: RoundChange::Delete };
+        assert_eq!(fixture.get_error_code(deletion), ErrorCode::Conflict);
+    }
+    fixture.commit(Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(1)) });
+    fixture.commit(Command::ExpireRounds((1..=5).map(RoundId).collect()));
+    assert_eq!(Vec::from_iter(fixture.state.collect_kept_rounds()), [2, 3, 4, 5]);
+}

@@ -15,7 +15,9 @@ use crate::settings::NodeRole;
 pub(super) fn is_known(state: &ClusterState, identity: &Identity) -> bool {
     let has_role = |name: &String, role| state.nodes.get(name).is_some_and(|node| node.spec.role == role);
     match identity {
-        Identity::Operator { name, .. } => state.access.has_operator(name) || *identity == Identity::AUTHORITY,
+        Identity::Operator { name, role, .. } => {
+            state.access.find_role(name) == Some(*role) || *identity == Identity::AUTHORITY
+        }
         Identity::Coordinator(name) => has_role(name, NodeRole::Coordinator),
         Identity::Aggregator(name) => has_role(name, NodeRole::Aggregator),
         Identity::Site { site, .. } => state.sites.get(site).is_some_and(|site| !site.is_revoked),
@@ -34,7 +36,7 @@ fn is_outcome_request_of_accepted_site(state: &ClusterState, identity: &Identity
         }
         _ => return false,
     };
-    state.get_round(id).is_ok_and(|round| round.shape.kind == RoundKind::Average && round.is_accepted_or_aborted(*site))
+    state.load_round(id).is_ok_and(|round| round.shape.kind == RoundKind::Average && round.is_accepted_or_aborted(*site))
 }
 
 /// Returns the lowest role with which an operator may make `request`. A request that is not listed needs `Admin`.

@@ -128,6 +128,7 @@ impl Leader {
                 name: site.name.clone(),
                 max_weight: site.max_weight,
                 is_revoked: site.is_revoked,
+                was_never_added: site.was_never_added,
                 has_open_invitation: site.has_open_invitation(self.clock.get_wall_time()),
                 consecutive_drop_count: site.consecutive_drop_count,
                 version: activity.and_then(|activity| activity.release.as_deref()).map(String::from),

@@ -76,6 +76,13 @@ impl Leader {
                 "a merged log had removed {names}, which may hold later rounds; `node remove` each of them once it is drained"
             )
         }));
+        warnings.extend(state.iterate_node_conflicts().cloned());
+        warnings.extend(format_list(state.get_undecided_settings()).map(|keys| {
+            format!(
+                "the merged logs had different values of {keys}, so the merge kept the one that deletes less and grants \
+                 less, or else the later one by the wall clocks; check each, and set it again"
+            )
+        }));
         warnings.extend(status.outliers.as_ref().and_then(super::outliers::describe_outliers));
         warnings.extend(format_list(state.iterate_mismatched_rounds()).map(|rounds| {
             format!("a recovery by release 0.2.0 lost the model of these rounds, so they are unreadable: {rounds}; `round delete` them")

@@ -77,6 +77,9 @@ pub struct OperatorInfo {
     #[serde(default)]
     pub role: OperatorRole,
     pub is_revoked: bool,
+    /// The cluster knows it only from its revocation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_never_added: bool,
     /// `None` until the operator has reported its certificate.
     pub expires_at_ms: Option<UnixMillis>,
 }

@@ -331,6 +331,9 @@ pub struct SiteInfo {
     pub name: Option<String>,
     pub max_weight: Option<u64>,
     pub is_revoked: bool,
+    /// The cluster knows it only from its revocation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_never_added: bool,
     pub has_open_invitation: bool,
     /// In how many consecutive rounds the site was dropped.
     pub consecutive_drop_count: u32,

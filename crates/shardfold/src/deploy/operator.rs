@@ -63,8 +63,11 @@ pub async fn run_operator_command(command: OperatorCommand, context: &Context) -
             let client = context.create_client()?;
             client.change_access(AccessChange::RevokeOperator { name: name.clone() }).await?;
             let issued = IssuedCredentials::find_by_operator(&client, &name).await?;
-            let text = format!("Revoked operator {name}.{}", issued.format_lines());
-            context.output.print_result(&json!({"operator": name, "issued": issued}), text);
+            let operators = client.get_access().await?.operators;
+            let was_known = !operators.iter().any(|info| info.name == name && info.was_never_added);
+            let note = if was_known { "" } else { " The cluster did not know this name; check its spelling." };
+            let text = format!("Revoked operator {name}.{note}{}", issued.format_lines());
+            context.output.print_result(&json!({"operator": name, "was_known": was_known, "issued": issued}), text);
         }
         OperatorCommand::List => {
             let client = context.create_client()?;

@@ -258,17 +258,17 @@ fn aggregator_whose_registration_is_lost_counts_in_the_write_quorum() {
 }
 
 #[test]
-fn merged_archive_follows_its_last_start_or_stop() {
+fn merged_archive_stays_started_unless_its_stop_is_the_last_change() {
     let (start, stop) = (ArchiveChange::Start { first_round: None }, ArchiveChange::Stop);
     let destination = ArchiveDestination { url: "s3://bucket".into(), endpoint: None };
     let change_archive = |change| Command::ChangeArchive { destination: destination.clone(), change };
-    // Each change has the index of its log. The first start precedes the divergence.
+    // Each change has the index of its log. The first start precedes the divergence. No recovery orders the logs.
     for (feature_version, changes, expected_count) in [
         (FeatureVersion::V7, vec![], 1),
         (FeatureVersion::V7, vec![(0, stop)], 0),
         (FeatureVersion::V7, vec![(1, stop)], 0),
-        (FeatureVersion::V7, vec![(0, start), (1, stop)], 0),
-        (FeatureVersion::V7, vec![(1, start), (0, stop)], 0),
+        (FeatureVersion::V7, vec![(0, start), (1, stop)], 1),
+        (FeatureVersion::V7, vec![(1, start), (0, stop)], 1),
         (FeatureVersion::V7, vec![(0, stop), (1, start)], 1),
         (FeatureVersion::V7, vec![(1, stop), (0, start)], 1),
         (FeatureVersion::V6, vec![(0, stop)], 1),

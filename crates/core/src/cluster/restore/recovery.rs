@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::lost_revocations::LostRevocations;
+use super::merged_nodes::is_same_machine;
 use super::setting_changes::{LostSettings, Setting};
 use super::timeline::{TimelineEnd, Timelines};
 use crate::cluster::archives::Archive;
@@ -16,10 +17,11 @@ use crate::cluster::metrics::Evaluations;
 use crate::cluster::models::Models;
 use crate::cluster::{Access, ClusterState, FeatureVersion, Node, Round, Site};
 use crate::geometry::RoundKind;
-use crate::identity::Revocations;
+use crate::identity::{Identity, Revocations};
 use crate::ids::{NodeName, RoundId, RoundSet, SiteId, TimelineId, UnixMillis, Version};
 use crate::protocol::control::{RoundChange, Schedule};
 use crate::protocol::metadata::{MetadataHead, Position, RoundSets};
+use crate::role::OperatorRole;
 use crate::settings::{ClusterSettings, NodeRole};
 
 const ABORT_REASON: &str = "it had not committed when the coordinators lost their state";
@@ -31,7 +33,7 @@ pub struct Configuration {
     #[serde(deserialize_with = "Models::decode_any_version")]
     pub(in crate::cluster) models: Models,
     pub(in crate::cluster) settings: ClusterSettings,
-    schedule: Option<Schedule>,
+    pub(super) schedule: Option<Schedule>,
     pub(in crate::cluster) sites: BTreeMap<SiteId, Site>,
     /// Of the invitations' expiry times.
     clock_offset_ms: i64,
@@ -40,7 +42,7 @@ pub struct Configuration {
     #[serde(default)]
     pub(in crate::cluster) access: Access,
     #[serde(default)]
-    archives: Vec<Archive>,
+    pub(super) archives: Vec<Archive>,
     #[serde(default, skip_serializing_if = "Evaluations::is_empty")]
     evaluations: Evaluations,
 }
@@ -56,6 +58,11 @@ impl Configuration {
         let Timelines { current, configuration_changed_at, .. } = self.timelines;
         let is_later = current != head.position.timeline || configuration_changed_at > head.position.version;
         if is_later { Position { timeline: current, version: configuration_changed_at } } else { head.position }
+    }
+
+    /// Returns the role of `identity`, if it is an operator that this log admits.
+    pub fn find_role(&self, identity: &Identity) -> Option<OperatorRole> {
+        if let Identity::Operator { name, .. } = identity { self.access.find_role(name) } else { None }
     }
 
     pub fn get_revocations(&self) -> &Revocations {
@@ -189,7 +196,7 @@ impl ClusterState {
             if self.has_feature_version(FeatureVersion::V6) && self.timelines.is_prefix_of(&configuration.timelines) {
                 self.cancel_removals(&configuration);
             }
-            let keys = if is_v4 { self.merge_setting_changes(&configuration, position) } else { BTreeSet::new() };
+            let keys = if is_v4 { self.merge_setting_changes(&configuration, position, has_forked) } else { BTreeSet::new() };
             let lost_settings = if has_forked { LostSettings::Listed(keys) } else { LostSettings::All };
             self.timelines.fork_count = self.timelines.fork_count.max(head.fork_count) + u64::from(has_forked);
             self.add_aborted_rounds(&head, &possibly_committed);
@@ -217,7 +224,8 @@ impl ClusterState {
                 self.defer_removals(&mut configuration, has_own_copies, &recovery.further_nodes);
                 self.restore_max_staleness(head.live_round.as_ref().map(|round| round.update_rules.max_staleness));
             }
-            self.merge_timelines(&head, &configuration.timelines);
+            self.merge_evaluations(std::mem::take(&mut configuration.evaluations), &configuration.timelines, has_forked);
+            self.merge_timelines(&head, &configuration.timelines, has_forked);
             self.merge_configuration(configuration, &lost_settings);
             if is_v4 {
                 let lost_ms = head.scheduled_at_ms.map(|at_ms| at_ms.saturating_add_signed(self.clock_offset_ms));
@@ -226,6 +234,9 @@ impl ClusterState {
         }
         if !has_further_log {
             self.settle_deferred_removals();
+            if self.has_feature_version(FeatureVersion::V8) {
+                self.keep_two_failure_domains();
+            }
             // With the end at version 0, a head of such a timeline still suspends the cluster.
             for timeline in recovery.assigned_timelines {
                 self.timelines.ends.entry(timeline).or_default();
@@ -234,6 +245,10 @@ impl ClusterState {
         if self.has_feature_version(FeatureVersion::V7) {
             self.mark_possible_registrations();
             self.mark_readers_incomplete();
+        }
+        if has_silent_aggregator && self.has_feature_version(FeatureVersion::V8) {
+            self.timelines.last_skip = Some(timeline);
+            self.access.skip_generations(recovery.wall_time_ms);
         }
         if is_v4 {
             self.skip_aggregators(recovery.skipped_aggregators, recovery.wall_time_ms);
@@ -358,7 +373,14 @@ impl ClusterState {
         self.timelines.deferred_removals.iter().filter(|name| self.nodes.contains_key(*name))
     }
 
-    fn merge_timelines(&mut self, head: &MetadataHead, other: &Timelines) {
+    fn merge_timelines(&mut self, head: &MetadataHead, other: &Timelines, has_forked: bool) {
+        if !has_forked {
+            self.timelines.node_conflicts.clear();
+        }
+        self.timelines.node_conflicts.extend(other.node_conflicts.clone());
+        if self.timelines.lacks_skip(other.last_skip) {
+            self.timelines.last_skip = other.last_skip;
+        }
         self.timelines.action_gaps_at_ms.extend(&other.action_gaps_at_ms);
         self.timelines.unconfirmed_removals.extend(other.unconfirmed_removals.clone());
         self.timelines.skipped_log.merge_rounds(&other.skipped_log);
@@ -391,9 +413,8 @@ impl ClusterState {
             revocations,
             access,
             archives,
-            evaluations,
+            evaluations: _,
         } = other;
-        self.evaluations.merge_values(evaluations);
         self.merge_archives(archives, lost);
         let Revocations { site_generations, mut removed_nodes, operators } = revocations;
         self.merge_access(access, operators, lost);
@@ -402,6 +423,10 @@ impl ClusterState {
         lost.merge_value(Setting::Schedule, &mut self.schedule, schedule);
         for (id, mut site) in sites {
             site.shift_invitation(self.clock_offset_ms - clock_offset_ms);
+            if let Some(own) = self.sites.get_mut(&id) {
+                own.was_never_added &= site.was_never_added;
+                site.was_never_added = own.was_never_added;
+            }
             let order = site_generations.get(&id).cmp(&self.revocations.site_generations.get(&id));
             // Within one generation, a site's admission follows its revocation.
             let is_readmitted =
@@ -436,7 +461,18 @@ impl ClusterState {
 
         // The restored coordinators stay. One that was added later has the lost log, so it must never vote here.
         removed_nodes.retain(|name| self.nodes.get(name).is_none_or(|node| node.spec.role != NodeRole::Coordinator));
-        for (name, node) in nodes {
+        let is_checked = has_forked && self.has_feature_version(FeatureVersion::V8);
+        for (name, mut node) in nodes {
+            match self.nodes.get(&name).filter(|_| is_checked) {
+                Some(own) if !is_same_machine(&own.spec, &node.spec) => {
+                    self.record_name_conflict(&node.spec);
+                    continue;
+                }
+                None if is_checked && !self.revocations.removed_nodes.contains(&name) => {
+                    self.adjust_failure_domain(&mut node.spec, &removed_nodes)
+                }
+                _ => {}
+            }
             match (node.spec.role, self.nodes.contains_key(&name)) {
                 (NodeRole::Coordinator, false) => _ = removed_nodes.insert(name),
                 (NodeRole::Aggregator, is_known) if !is_known || !has_forked => _ = self.nodes.insert(name, node),

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::Value;
 
+use super::causality::{SettingChange, list_choices};
 use super::timeline::Timelines;
 use crate::cluster::{ClusterState, Command, Configuration, FeatureVersion};
-use crate::ids::{SiteId, UnixMillis, Version};
+use crate::ids::{RoundId, SiteId, Version};
 use crate::protocol::access::AccessChange;
 use crate::protocol::archive::ArchiveDestination;
 use crate::protocol::metadata::{MetadataHead, Position};
@@ -31,6 +32,8 @@ pub(in crate::cluster) enum Setting<'a> {
     Drain(&'a str),
     /// Whether this archive is started. It is recorded from feature version 7.
     Archive(&'a ArchiveDestination),
+    /// An attached metric. Its change is stored with its value.
+    Metric(RoundId, &'a str),
 }
 
 const KEEP_ROUNDS: Setting = Setting::Cluster(SettingName::KeepRounds);
@@ -51,6 +54,7 @@ impl Setting<'_> {
             Self::MaxWeight(site) => format!("max_weight/{site}"),
             Self::Drain(node) => format!("drain/{node}"),
             Self::Archive(destination) => format!("archive/{destination}"),
+            Self::Metric(round, name) => format!("metric/{round}/{name}"),
         }
     }
 }
@@ -130,12 +134,6 @@ impl ActionRecord {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(in crate::cluster) struct SettingChange {
-    entry: Position,
-    time_ms: UnixMillis,
-}
-
 /// By `Setting::build_key`. The entries of release 0.3.0 and earlier are not among them.
 pub(super) type SettingChanges = BTreeMap<String, SettingChange>;
 
@@ -167,9 +165,14 @@ impl LostSettings {
 }
 
 /// Returns whether only `first` has changed `keep_rounds` since the logs diverged, and `second` has not run since.
-fn overrides_retention(first: &Timelines, second: &Timelines) -> bool {
+/// Before feature version 8, the wall clocks decided that.
+fn overrides_retention(first: &Timelines, second: &Timelines, is_causal: bool) -> bool {
     let [change, replaced] = [first, second].map(|log| log.setting_changes.get(&KEEP_ROUNDS.build_key()));
-    change.is_some_and(|change| change.time_ms > second.began_at_ms)
+    let is_later = |change: &SettingChange| match is_causal {
+        true => second.lacks_skip(change.last_skip) && !first.lacks_skip(second.last_skip),
+        false => change.time_ms > second.began_at_ms,
+    };
+    change.is_some_and(is_later)
         && replaced.is_none_or(|replaced| first.has_reached(replaced.entry, Version(u64::MAX)))
 }
 
@@ -180,8 +183,11 @@ impl Timelines {
 
     /// Returns whether this log has changed `setting` since it diverged from `other`.
     pub(super) fn has_own_change(&self, setting: Setting, other: &Self) -> bool {
-        let change = self.setting_changes.get(&setting.build_key());
-        change.is_some_and(|change| !other.has_reached(change.entry, Version(u64::MAX)))
+        self.has_own_change_of(&setting.build_key(), other)
+    }
+
+    fn has_own_change_of(&self, key: &str, other: &Self) -> bool {
+        self.setting_changes.get(key).is_some_and(|change| !other.has_reached(change.entry, Version(u64::MAX)))
     }
 }
 
@@ -224,11 +230,11 @@ impl ClusterState {
                 false => (&mut lost_changes, &other.timelines.setting_changes),
             };
             let keys = action.list_setting_keys().into_iter().filter(|key| !recorded.contains_key(key));
-            changes.extend(keys.map(|key| (key, SettingChange { entry, time_ms: action.time_ms })));
+            changes.extend(keys.map(|key| (key, SettingChange { entry, time_ms: action.time_ms, last_skip: None })));
         }
         lost_changes.retain(|key, lost| own_changes.get(key).is_none_or(|own| lost.time_ms > own.time_ms));
         for key in self.list_unchanged_settings(head, other, diverged) {
-            lost_changes.entry(key).or_insert(SettingChange { entry: head.position, time_ms: 0 });
+            lost_changes.entry(key).or_insert(SettingChange { entry: head.position, time_ms: 0, last_skip: None });
         }
         other.timelines.setting_changes = lost_changes;
     }
@@ -253,21 +259,43 @@ impl ClusterState {
 
     pub(in crate::cluster) fn record_setting_changes(&mut self, keys: Vec<String>) {
         if self.has_feature_version(FeatureVersion::V4) {
-            let change = SettingChange { entry: self.get_position(), time_ms: self.applied_at_ms };
+            let change = self.build_setting_change();
+            keys.iter().for_each(|key| _ = self.timelines.undecided_settings.remove(key));
             self.timelines.setting_changes.extend(keys.into_iter().map(|key| (key, change)));
         }
     }
 
     /// Of two changes of one setting, the later one stays. Retention is the exception, because the shorter one would
     /// delete rounds that the other log has kept. Call it before the timelines are merged, from the entry `position`.
-    pub(super) fn merge_setting_changes(&mut self, other: &Configuration, position: Position) -> BTreeSet<String> {
+    pub(super) fn merge_setting_changes(
+        &mut self,
+        other: &Configuration,
+        position: Position,
+        has_forked: bool,
+    ) -> BTreeSet<String> {
+        let is_causal = self.has_feature_version(FeatureVersion::V8);
         let [own_count, other_count] =
             [&self.settings, &other.settings].map(|settings| settings.keep_rounds.map_or(u64::MAX, u64::from));
         let takes_retention = if other_count > own_count {
-            !overrides_retention(&self.timelines, &other.timelines)
+            !overrides_retention(&self.timelines, &other.timelines, is_causal)
         } else {
-            overrides_retention(&other.timelines, &self.timelines)
+            overrides_retention(&other.timelines, &self.timelines, is_causal)
         };
+        let choices = (is_causal && has_forked).then(|| [&self.build_configuration(), other].map(list_choices));
+        if !has_forked {
+            self.timelines.undecided_settings.clear();
+        }
+        let is_unchanged = |key: &&String| !has_forked || !self.timelines.has_own_change_of(key, &other.timelines);
+        let inherited = Vec::from_iter(other.timelines.undecided_settings.iter().filter(is_unchanged).cloned());
+        self.timelines.undecided_settings.extend(inherited);
+        let [shorter, longer] =
+            if own_count < other_count { [&self.timelines, &other.timelines] } else { [&other.timelines, &self.timelines] };
+        let is_shorter_discarded = own_count != other_count
+            && takes_retention == (other_count > own_count)
+            && shorter.has_own_change(KEEP_ROUNDS, longer);
+        if choices.is_some() && is_shorter_discarded {
+            self.timelines.undecided_settings.insert(KEEP_ROUNDS.build_key());
+        }
         let mut keys = BTreeSet::from_iter(takes_retention.then(|| KEEP_ROUNDS.build_key()));
         if self.has_feature_version(FeatureVersion::V5) && self.are_unrecorded_changes_in(other) {
             let is_recorded = |key: &String| {
@@ -282,12 +310,28 @@ impl ClusterState {
                 Some(&own) => match (other.has_reached(own.entry), self.has_reached(lost.entry)) {
                     (true, false) => (true, lost),
                     (false, true) => continue,
-                    _ => (
-                        lost.time_ms > own.time_ms,
-                        SettingChange { entry: position, time_ms: own.time_ms.max(lost.time_ms) },
-                    ),
+                    _ => {
+                        let order = self.timelines.order_changes(own, &other.timelines, lost).filter(|_| is_causal);
+                        let is_taken = match (order, &choices) {
+                            (Some(order), _) => order.is_lt(),
+                            (None, Some([own_choices, lost_choices])) => {
+                                let [own_choice, lost_choice] = [own_choices, lost_choices]
+                                    .map(|choices| choices.get(key).cloned().unwrap_or_default());
+                                if own_choice != lost_choice {
+                                    self.timelines.undecided_settings.insert(key.clone());
+                                }
+                                (lost_choice.caution, lost.time_ms) > (own_choice.caution, own.time_ms)
+                            }
+                            (None, None) => lost.time_ms > own.time_ms,
+                        };
+                        let last_skip = if is_taken { lost } else { own }.last_skip;
+                        (is_taken, SettingChange { entry: position, time_ms: own.time_ms.max(lost.time_ms), last_skip })
+                    }
                 },
             };
+            // The retention that stays may be another one than that of `merged`.
+            let last_skip = merged.last_skip.filter(|_| *key != KEEP_ROUNDS.build_key() || !is_shorter_discarded);
+            let merged = SettingChange { last_skip, ..merged };
             self.timelines.setting_changes.insert(key.clone(), merged);
             keys.extend((is_taken && *key != KEEP_ROUNDS.build_key()).then(|| key.clone()));
         }

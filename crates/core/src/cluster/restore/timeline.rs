@@ -24,6 +24,8 @@ use crate::settings::NodeSpec;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TimelineCommand {
     Begin(TimelineId),
+    /// `Begin` on a restored backup or a copy of the files, which may lack readers. It needs feature version 8.
+    BeginOnCopy(TimelineId),
     /// Refuses every other kind of command from now on, if `report` names entries that this log lacks.
     Suspend {
         node: NodeName,
@@ -87,6 +89,15 @@ pub(crate) struct Timelines {
     /// See `ClusterState::record_term`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(in crate::cluster) terms: BTreeMap<TimelineId, Terms>,
+    /// The timeline that the last recovery with skipped aggregators began, from feature version 8 on. See `causality`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) last_skip: Option<TimelineId>,
+    /// The keys of the settings for which a merge has chosen between two values, until they are set again.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(in crate::cluster) undecided_settings: BTreeSet<String>,
+    /// The warnings of `merged_nodes`, until the node is added again, drained or removed.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(in crate::cluster) node_conflicts: BTreeMap<NodeName, String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -206,6 +217,23 @@ impl ClusterState {
         }
     }
 
+    /// Returns the entry with which a leader begins to serve. `is_copy` means that its files may not be the original ones.
+    pub fn build_beginning(&self, timeline: TimelineId, is_copy: bool) -> TimelineCommand {
+        match is_copy && self.has_feature_version(FeatureVersion::V8) {
+            true => TimelineCommand::BeginOnCopy(timeline),
+            false => TimelineCommand::Begin(timeline),
+        }
+    }
+
+    pub(crate) fn get_undecided_settings(&self) -> &BTreeSet<String> {
+        &self.timelines.undecided_settings
+    }
+
+    pub(crate) fn iterate_node_conflicts(&self) -> impl Iterator<Item = &String> {
+        let conflicts = self.timelines.node_conflicts.iter();
+        conflicts.filter(|(name, _)| self.nodes.contains_key(*name)).map(|(_, warning)| warning)
+    }
+
     pub fn has_reached(&self, position: Position) -> bool {
         self.timelines.has_reached(position, self.version)
     }
@@ -229,6 +257,10 @@ impl ClusterState {
         command: TimelineCommand,
     ) -> Result<()> {
         match (command, self.timelines.suspension.clone()) {
+            (TimelineCommand::BeginOnCopy(timeline), _) => {
+                self.apply_timeline_command(previous_version, TimelineCommand::Begin(timeline))?;
+                self.mark_readers_incomplete();
+            }
             (TimelineCommand::Begin(_), Some(suspension)) => return Err(suspension),
             (TimelineCommand::Begin(timeline), None) => {
                 if self.has_feature_version(FeatureVersion::V4) {

@@ -73,6 +73,9 @@ pub fn list_requested_cold_rounds(state: &ClusterState, identity: &Identity, req
         | Request::ChangeRound { round, .. }
         | Request::OpenRollback { base: round, .. }
         | Request::OpenStateImport { base: round, .. } => select_cold_rounds(state, [*round]),
+        Request::GetModel { round, .. } if state.get_revocations().is_revoked(identity) => {
+            select_cold_rounds(state, *round)
+        }
         Request::ChangeArchive { change: ArchiveChange::Record(name), .. } => select_cold_rounds(state, [name.round]),
         Request::OpenRound { options, .. } => {
             let bases = list_base_rounds(state, options.base, options.max_staleness);
