@@ -196,9 +196,9 @@ def test_aggregator_closes_a_connection_without_a_certificate(cluster):
 def test_revoked_site_learns_the_outcome_of_a_cold_round(start_cluster, workload):
     # With this many slices, the coordinators keep only the last 2 to 4 rounds in memory.
     cluster = start_cluster(workload.model_path, [1, 2], coordinators=1, aggregators=2, slices=512)
-    round_number = cluster.run_round({1: workload.paths[1]}, workload.weights)
+    round_number = cluster.run_round({1: workload.paths[1]}, workload.weights, min_sites=1)
     cluster.run_command("site", "revoke", 1).expect_success()
     for _ in range(6):
-        cluster.run_round({2: workload.paths[2]})
+        cluster.run_round({2: workload.paths[2]}, min_sites=1)
     workload.start_submit(cluster, 1, round_number).wait_for_exit().expect_success()
     assert workload.start_submit(cluster, 1, 2).wait_for_exit().last_line["error"] == "unauthorized"

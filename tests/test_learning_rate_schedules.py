@@ -17,7 +17,7 @@ COSINE = {"warmup_rounds": 2, "decay": "cosine", "decay_rounds": 3, "final_learn
 
 
 def compute_rate(step):
-    peak, last = (float(np.float32(rate)) for rate in (0.7, 0.1))
+    peak, last = 0.7, 0.1
     if step < 2:
         return peak * (step + 1) / 2
     return last + (peak - last) * (1 + math.cos(math.pi * min((step - 2) / 3, 1))) / 2
@@ -82,6 +82,18 @@ def test_rollback_and_first_step_and_publish_move_the_step(federation):
     federation.expected_rounds[published] = federation.expected_rounds[1]
     set_schedule(cluster)
     run_next_round(federation, published, 0)
+
+
+def test_rate_is_rounded_to_float32_once(federation):
+    cluster = federation.cluster
+    for options, expected in [
+        ({"learning_rate": 0.7, "warmup_rounds": 10, "first_step": 6}, 0.7 * 7 / 10),
+        ({"learning_rate": 1 / 3, "warmup_rounds": 7, "first_step": 4}, 1 / 3 * 5 / 7),
+        ({"learning_rate": 0.9, "decay": "linear", "decay_rounds": 1, "first_step": 1}, 0.9 / 10),
+    ]:
+        round_number = cluster.open_round(base=1, optimizer="nesterov", **options)
+        shown = cluster.run_command("round", "abort", round_number).expect_success()
+        assert np.float32(shown["optimizer"]["learning_rate"]) == np.float32(expected), options
 
 
 def test_archive_has_the_step(create_cluster, tmp_path):

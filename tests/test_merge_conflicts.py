@@ -54,7 +54,7 @@ def add_site(cluster):
 
 def add_aggregator(cluster, name, address, failure_domain):
     """Uses a copy of the cluster's directory from before any addition. Returns the node's configuration."""
-    ignored_names = shutil.ignore_patterns(*cluster.list_nodes())
+    ignored_names = shutil.ignore_patterns("local.toml", *cluster.list_nodes())
     directory = shutil.copytree(cluster.directory, cluster.get_output_path(""), ignore=ignored_names)
     (inventory_path := directory / "new.toml").write_text(
         f'[[aggregator]]\nname = "{name}"\naddress = "{address}"\nfailure_domain = "{failure_domain}"\n'
@@ -88,8 +88,13 @@ def test_merge_keeps_the_changes_after_a_skip_although_the_lost_clock_was_ahead(
 
 
 def test_merge_without_an_order_keeps_the_value_that_grants_less(cluster):
-    with lose_changes(cluster, is_taken_for_restart=True) as period:
-        change_settings(cluster, read_access="contributors")
+    """Each log has skipped the aggregators of the other."""
+    period = LostPeriod(cluster)
+    restore_coordinators(cluster, period.snapshots)
+    wait_for_silent_aggregators(cluster, period.stale_nodes)
+    cluster.run_command("recover", "--skip-silent").expect_success()
+    change_settings(cluster, read_access="contributors")
+    period.restore_without_current_nodes()
     change_settings(cluster, read_access="all")
     period.recover_with_current_nodes()
     assert cluster.run_command("settings", "show").expect_success()["read_access"] == "contributors"
@@ -174,7 +179,8 @@ def test_merge_names_two_machines_of_one_name_and_loses_none_of_their_copies(sta
     cluster.spawn_nodes(period.stale_nodes)
     wait_for_silent_aggregators(cluster, period.current_nodes)
     cluster.run_command("recover", "--skip-silent").expect_success()
-    start_aggregators(add_aggregators("b", 7600))
+    start_aggregators(add_aggregators("b", 7510))
+    wait_until(cluster.get_status, "start of b0 and b1", lambda status: count_running_nodes(status) == 5)
 
     lost_processes = start_aggregators(lost_paths)
     cluster.spawn_nodes(period.current_nodes)
@@ -184,11 +190,11 @@ def test_merge_names_two_machines_of_one_name_and_loses_none_of_their_copies(sta
         "reports of all aggregators",
         lambda message: "have not reported" not in message,
     )
-    assert "b0 at 127.0.0.1:7600 and at 127.0.0.1:7500" in refusal
+    assert "b0 at 127.0.0.1:7510 and at 127.0.0.1:7500" in refusal
     cluster.run_command("recover", "--skip-silent").expect_success()
     assert "another b1, at 127.0.0.1:7501" in str(list_merge_warnings(cluster))
 
-    for process, lost_path, path in zip(lost_processes, lost_paths, add_aggregators("c", 7700), strict=True):
+    for process, lost_path, path in zip(lost_processes, lost_paths, add_aggregators("c", 7520), strict=True):
         process.kill()
         lost_path.with_name("data").rename(path.with_name("data"))
         start_aggregators([path])

@@ -5,6 +5,9 @@ import json
 import subprocess
 import tomllib
 
+import numpy as np
+from safetensors.numpy import save_file
+
 from tests.support.command import EXIT_REFUSED, EXIT_USAGE, wait_until
 
 EXIT_VERIFICATION_FAILED = 1
@@ -110,3 +113,13 @@ def test_receipt_is_checked_offline_and_names_no_other_site(cluster, workload, t
     receipt["statement"]["weight"] += 1
     path.write_text(json.dumps(receipt))
     cluster.run_command("receipt", "verify", path, site=1).expect_error(EXIT_VERIFICATION_FAILED, "changed")
+
+
+def test_model_change_names_its_copied_tensors(start_cluster, tmp_path):
+    model = {name: np.ones(100, np.float32) for name in ("weight", "scale")} | {"count": np.ones(1, np.int64)}
+    save_file(model, model_path := tmp_path / "model.safetensors")
+    cluster = start_cluster(model_path, [1], coordinators=1, aggregators=2)
+    cluster.run_command("model", "publish", model_path, copy="scale").expect_success()
+    actions = cluster.run_command("audit", "actions").lines[:-1]
+    (parameters,) = [action["parameters"] for action in actions if action["action"] == "change_model"]
+    assert (parameters["copied_tensors"], parameters["copied_tensor_count"]) == (["scale"], 1)

@@ -14,12 +14,23 @@ current one and a higher slice index. That needs equal update digests under two 
 With a copy of a kept sum's file under slice index 7, two of three coordinators of 0.4.0 exited in turn, and none of 0.5.0. The same with a live round's sum made neither release panic.
 The test sends no progress reports, which the simulator covers. It missed [N148](N148-merge-leaves-no-slices.md).
 
-**Not built.** Catching the panic helps only if the leader can then leave the state that causes it. Aborting the live round would cover
-[K4](K4-model-changed-by-recovery.md), whose cause is fixed. For any other state, a leader that restarts at each tick serves no more than one
-that exits. The bug stays open, because a search is no proof.
+**The search was no proof.** [N801](N801-recovered-quorum-round-panics.md) was a real trigger, and in the state machine, where it was permanent.
 
-Nor would it be safe everywhere: a panic can leave the leader's reports half updated, and building a new leader restarts every timer. One request that panics each second, such as a
-monitor's `status`, would then stall every round without any exit that shows it.
+**Fix for log entries.** The leader applies each proposal to a trial state first, and does not log one that panics. The trial state has the proposals in flight, and is copied again
+only when it is idle and out of date, or after 512 entries.
 
-**Test.** `test_round_is_readable_while_the_leader_panics_on_the_live_round` in tests/known_issues/test_coordinators.py is an expected failure. A failpoint makes each leader panic
-before an acceptance. Two of three coordinators exit in turn, and no committed round can be fetched. It shows the effect, and no real trigger.
+| Option | Outcome |
+|---|---|
+| Catch the panic when the entry is applied, and skip it | Needs a rollback of a half-applied entry. A later release that can apply it would diverge from one that skipped it |
+| A trial on a new copy for each proposal | Misses the proposals in flight, and copies all sites for each offer |
+| A trial state that follows the proposals | Chosen |
+
+**Fix for the leader's logic.** A panic ends the leadership, so no half-updated report is used. The first objection to this was that a monitor's `status` could then restart the timers each second. So the kind of
+request that has failed is refused to that identity for a minute. A second failure of the leader's own work aborts the live round, and leaves only downloads for a minute. One in that state drops the cold rounds too.
+
+**Cost.** The leader applies each entry twice, and keeps a second copy of what the last 512 entries changed.
+
+**Not covered.** An entry that an earlier release has logged, a panic in `Leader::new` that no abort removes, and one outside the leader and the state machine.
+
+**Tests.** tests/test_leader_panics.py injects panics in an entry, an acceptance, each tick and a request. They replace an expected failure whose failpoint was in the coordinator's I/O,
+where `test_failpoints.py` needs it to end the process.

@@ -9,6 +9,9 @@ outlasted term 4. The recovery in term 6 counted as a confirmation of term 4, an
 
 **Fix.** A check ends with its term, so the recovery runs in the check of the term that it confirms.
 
-**Test.** None forces the reelection between two polls. The cause is inferred from the logs of the one failure.
+The cause was inferred from the logs of that one failure.
 
-**Remaining case.** An election between a recovery and the followers' confirmation also starts a new check. Repeating the command ends it.
+**Second case.** An election between a recovery and the followers' confirmation also starts a new check. So the check now replies `Pending`, and only a serving leader replies `Done`, after a quorum has answered a message
+that confirms the log. The waiting command decides any new check with its own options. That costs 100 ms, and can skip round numbers twice.
+
+**Test.** `test_recover_outlasts_an_election_before_the_followers_confirm_it` in tests/test_leader_panics.py loses the first confirmation with a failpoint.

@@ -15,6 +15,8 @@ use crate::format_size;
 pub const FORMAT_VERSION: u32 = 1;
 /// An inventory of 1,024 aggregators has about 300 kB.
 const MAX_TEXT_BYTES: u64 = 2_000_000;
+const TEMPORARY_PREFIX: &str = ".tmp";
+const TEMPORARY_SUFFIX_LENGTH: usize = 6;
 
 /// Returns the error `cannot ACTION PATH: CAUSE`.
 pub fn build_file_error(action: &str, path: &Path, cause: impl std::fmt::Display) -> Error {
@@ -61,7 +63,10 @@ pub fn write_private_file(path: &Path, content: &[u8]) -> Result<()> {
     let target = fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
     let directory = get_directory(&target);
     let write = || -> io::Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        let mut file = tempfile::Builder::new()
+            .prefix(TEMPORARY_PREFIX)
+            .rand_bytes(TEMPORARY_SUFFIX_LENGTH)
+            .tempfile_in(directory)?;
         if let Ok(previous) = fs::metadata(&target) {
             fchown(&file, Some(previous.uid()), None)?;
         }
@@ -71,6 +76,18 @@ pub fn write_private_file(path: &Path, content: &[u8]) -> Result<()> {
         sync_directory(directory)
     };
     write().map_err(|error| build_file_error("write", path, error))
+}
+
+/// Deletes what crashes during `write_private_file` have left in `directory`, which the caller has locked. A file that
+/// cannot be deleted only takes space, so errors are ignored.
+pub fn delete_temporary_files(directory: &Path) {
+    let is_suffix =
+        |text: &str| text.len() == TEMPORARY_SUFFIX_LENGTH && text.chars().all(|c| c.is_ascii_alphanumeric());
+    for entry in fs::read_dir(directory).into_iter().flatten().map_while(io::Result::ok) {
+        if entry.file_name().to_str().and_then(|name| name.strip_prefix(TEMPORARY_PREFIX)).is_some_and(is_suffix) {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
 }
 
 /// Succeeds on the Lustre, NFS, SMB and FUSE mounts that have no `fsync` for a directory.

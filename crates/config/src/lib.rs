@@ -8,8 +8,8 @@ mod profile;
 mod site_list;
 
 pub use file::{
-    FORMAT_VERSION, build_file_error, load_versioned, parse_toml, quote_path, read_limited_text, read_text,
-    save_versioned, sync_directory, write_private_file,
+    FORMAT_VERSION, build_file_error, delete_temporary_files, load_versioned, parse_toml, quote_path,
+    read_limited_text, read_text, save_versioned, sync_directory, write_private_file,
 };
 pub use file_lock::FileLock;
 pub use identity_file::IdentityFile;

@@ -62,6 +62,7 @@ async fn run_node(config: CoordinatorConfig, config_path: Option<PathBuf>, trust
     let metrics = Metrics::default();
     let peers = Arc::new(Peers::new(tls.clone(), config.coordinators.clone(), &config.data_directory));
     let service = Arc::new(Service::new(open_raft_node(&config, &peers, &metrics).await?, keys, metrics));
+    storage::delete_temporary_files(&config.data_directory);
     let listener = bind_listener(config.listen)?;
     tracing::info!(name = config.name, listen = %config.listen, "coordinator started");
 

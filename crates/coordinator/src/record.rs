@@ -9,6 +9,9 @@ use serde::de::DeserializeOwned;
 
 /// A release raises this if an earlier one would misread its records by skipping their new fields.
 const FORMAT_VERSION: u8 = 2;
+/// Of the `Configuration` on the aggregators from feature version 8 on. Releases before 0.8.0 do not check a head's feature
+/// version, so only this keeps their `recover` from skipping what they do not know.
+pub const VERSIONED_FORMAT_VERSION: u8 = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -39,7 +42,11 @@ impl From<redb::Error> for StorageError {
 }
 
 pub fn encode_record(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = vec![FORMAT_VERSION];
+    encode_record_as(FORMAT_VERSION, value)
+}
+
+pub fn encode_record_as(format_version: u8, value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = vec![format_version];
     rmp_serde::encode::write_named(&mut bytes, value).expect("every stored type has a MessagePack encoding");
     let checksum = crc_fast::checksum(Crc64Nvme, &bytes);
     bytes.extend(checksum.to_le_bytes());
@@ -58,10 +65,10 @@ pub fn verify_record(bytes: &[u8]) -> Result<&[u8], StorageError> {
         .and_then(|(content, _)| content.split_first());
     match verified {
         None => Err(StorageError::Corrupt(format!("a record of {} bytes does not match its checksum", bytes.len()))),
-        Some((1..=FORMAT_VERSION, payload)) => Ok(payload),
-        Some((version, _)) => {
-            Err(StorageError::Incompatible(format!("format_version={version}, expected at most {FORMAT_VERSION}")))
-        }
+        Some((1..=VERSIONED_FORMAT_VERSION, payload)) => Ok(payload),
+        Some((version, _)) => Err(StorageError::Incompatible(format!(
+            "format_version={version}, expected at most {VERSIONED_FORMAT_VERSION}"
+        ))),
     }
 }
 
@@ -84,7 +91,7 @@ mod tests {
 
     #[test]
     fn distinguishes_a_later_format_from_corruption() {
-        let mut bytes = vec![FORMAT_VERSION + 1, 0];
+        let mut bytes = vec![VERSIONED_FORMAT_VERSION + 1, 0];
         bytes.extend(crc_fast::checksum(Crc64Nvme, &bytes).to_le_bytes());
         assert!(matches!(decode_record::<u64>(&bytes), Err(StorageError::Incompatible(_))));
     }

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::error::{Error, ErrorCode, Result};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct FeatureVersion(pub u32);
@@ -38,5 +40,16 @@ impl FeatureVersion {
     pub fn get_supported() -> Self {
         fail::fail_point!("next-release", |_| Self(9));
         Self::V8
+    }
+
+    /// Fails if this release could misread data that was stored at this version.
+    pub fn check_stored_data(self) -> Result<()> {
+        let supported = Self::get_supported();
+        if self <= supported {
+            return Ok(());
+        }
+        let message =
+            format!("the stored data has feature version {self}, and this node supports {supported}; upgrade it");
+        Err(Error::new(ErrorCode::UpgradeRequired, message))
     }
 }

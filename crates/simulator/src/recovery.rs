@@ -50,7 +50,7 @@ pub(crate) fn recover_state(
     let mut reports = PositionReports::default();
     for mirror in mirrors {
         let (node, report) = (mirror.node.clone(), Box::new(mirror.build_position_report()));
-        reports.record_report(&node, &report);
+        reports.record_report(state, &node, &report);
         if state.is_behind(&report) {
             apply_command(state, now_ms, TimelineCommand::Suspend { node, report }).expect("a suspension applies");
         }
@@ -68,7 +68,8 @@ pub(crate) fn recover_state(
     let skipped: BTreeSet<_> =
         reports.list_silent_aggregators(state, &lost_logs).into_iter().map(|spec| spec.name.clone()).collect();
     if state.get_suspension().is_none() && (skipped.is_empty() || !is_copy) {
-        apply_command(state, now_ms, TimelineCommand::Begin(timeline)).expect("the timeline begins");
+        let command = state.build_beginning(timeline, is_copy, (!skipped.is_empty()).then_some(now_ms));
+        apply_command(state, now_ms, command).expect("the timeline begins");
         return None;
     }
     for index in 0..lost_logs.len().max(1) {

@@ -171,10 +171,14 @@ fn write_delta(base: &File, delta: &MetadataChunk, output: &mut NamedTempFile) -
     }
 }
 
+/// Returns `None` without a readable head.
+pub fn read_head(metadata_path: &Path) -> Option<MetadataHead> {
+    decode_head(&fs::read(resolve_path(metadata_path, HEAD_FILE)).ok()?)
+}
+
 /// Returns 0 without a readable head.
 pub fn read_retired_ca_count(directory: &DataDirectory) -> u32 {
-    let bytes = fs::read(resolve_path(&directory.metadata_path, HEAD_FILE)).unwrap_or_default();
-    decode_head(&bytes).map_or(0, |head| head.retired_ca_count)
+    read_head(&directory.metadata_path).map_or(0, |head| head.retired_ca_count)
 }
 
 /// A spare file is the newer one, even if the original is readable again.

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-pub use files::read_retired_ca_count;
 use files::{MetadataFiles, append_and_sync};
+pub use files::{read_head, read_retired_ca_count};
 use scrub::Scrubber;
 use shardfold_core::error::{Error, ErrorCode};
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::{RoundId, RoundSet, TimelineId};
 use shardfold_core::protocol::control::{Request, Response};
@@ -61,6 +62,8 @@ struct Mirror {
     has_store_failed: bool,
     /// The last result of `MetadataFiles::has_spare_budget`.
     has_spare_budget: bool,
+    /// The last argument of `DataDirectory::record_feature_version`.
+    marked_version: FeatureVersion,
     scrubber: Scrubber,
 }
 
@@ -77,6 +80,7 @@ pub async fn mirror_metadata(node: Arc<Node>, timelines: watch::Sender<TimelineI
         configuration_checksum: None,
         has_store_failed: false,
         has_spare_budget: true,
+        marked_version: FeatureVersion::default(),
         scrubber,
     };
     (mirror.head, mirror.records) =
@@ -188,6 +192,11 @@ impl Mirror {
     }
 
     async fn store_head(&mut self, head: MetadataHead) -> anyhow::Result<()> {
+        if self.marked_version < head.feature_version {
+            let (directory, version) = (self.node.directory.clone(), head.feature_version);
+            self.run_blocking(move |_| directory.record_feature_version(version)).await?;
+            self.marked_version = version;
+        }
         let stored = self.head.as_ref();
         let is_merged = stored.is_some_and(|stored| stored.fork_count != head.fork_count);
         let grown_page =

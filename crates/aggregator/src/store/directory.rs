@@ -8,24 +8,41 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, ensure};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardfold_core::digest::Digest;
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::ids::DiskId;
 
 use super::cold::ColdStore;
 use super::is_unreadable;
-use super::record::{decode_record, encode_record};
+use super::record::{VERSIONED_FORMAT_VERSION, decode_record, encode_record, encode_record_as};
 use super::work_file::{delete_file, list_own_files, open_direct};
 use crate::buffer::PAGE_BYTES;
+use crate::metadata::read_head;
 
 /// The file system keeps this much free, or a twentieth of its size if that is less.
 const MAX_RESERVED_BYTES: u64 = 1 << 30;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct DiskRecord {
     disk: DiskId,
     /// The hash of the cluster's CA certificate. It keeps another cluster's leader from collecting these sums.
     cluster: Digest,
+    /// The cluster's highest one, from 8 on. Until then the node can return to release 0.7.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    feature_version: Option<FeatureVersion>,
+}
+
+impl DiskRecord {
+    fn encode_page(&self) -> Vec<u8> {
+        let mut page = vec![0; PAGE_BYTES];
+        match self.feature_version {
+            Some(_) => encode_record_as(VERSIONED_FORMAT_VERSION, self, &mut page),
+            None => encode_record(self, &mut page),
+        }
+        page
+    }
 }
 
 pub struct DataDirectory {
@@ -47,6 +64,8 @@ pub struct DataDirectory {
     /// The bytes in `metadata/`.
     pub metadata_bytes: AtomicU64,
     pub limit_bytes: u64,
+    record: Mutex<DiskRecord>,
+    record_path: PathBuf,
     /// Holds the lock that keeps a second process out.
     root: File,
 }
@@ -104,13 +123,17 @@ impl DataDirectory {
         };
         let record = match decode_record::<DiskRecord>(&stored_page) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                DiskRecord { disk: DiskId(rand::random()), cluster }
+                DiskRecord { disk: DiskId(rand::random()), cluster, feature_version: None }
             }
             record => record?,
         };
         ensure!(record.cluster == cluster, "it belongs to another cluster");
-        let (disk, mut page) = (record.disk, vec![0; PAGE_BYTES]);
-        encode_record(&record, &mut page);
+        // The head has the version too, in case the record was damaged.
+        let metadata_path = choose_metadata_path(path)?;
+        let head_version = read_head(&metadata_path).map(|head| head.feature_version);
+        record.feature_version.max(head_version).unwrap_or_default().check_stored_data()?;
+        let (disk, page) = (record.disk, record.encode_page());
+        shardfold_config::delete_temporary_files(path);
         // The record's format version keeps an earlier release out of the directory.
         if page != stored_page {
             shardfold_config::write_private_file(&record_path, &page)?;
@@ -136,14 +159,27 @@ impl DataDirectory {
             readable_sums_paths: sums_paths,
             has_unreadable_sums,
             work_path,
-            metadata_path: choose_metadata_path(path)?,
+            metadata_path,
             cold,
             work_bytes: AtomicU64::new(0),
             charged_bytes: Arc::default(),
             metadata_bytes: AtomicU64::new(0),
             limit_bytes: u64::MAX,
+            record: Mutex::new(record),
+            record_path,
             root,
         })
+    }
+
+    /// Keeps the releases that do not support `version` out of the directory. It blocks.
+    pub fn record_feature_version(&self, version: FeatureVersion) -> io::Result<()> {
+        let mut record = self.record.lock();
+        if version >= FeatureVersion::V8 && Some(version) > record.feature_version {
+            let raised = DiskRecord { feature_version: Some(version), ..*record };
+            shardfold_config::write_private_file(&self.record_path, &raised.encode_page()).map_err(io::Error::other)?;
+            *record = raised;
+        }
+        Ok(())
     }
 
     pub fn list_sum_files(&self) -> io::Result<impl Iterator<Item = io::Result<PathBuf>> + use<>> {

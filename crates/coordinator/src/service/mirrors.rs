@@ -9,6 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardfold_core::cluster::{ClusterState, TimelineCommand};
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{LONG_POLL_MS, Request, Response};
 use shardfold_core::protocol::metadata::{MetadataChunk, MetadataPart, Position, PositionReport};
@@ -22,7 +23,7 @@ use super::history_reader::HistoryReader;
 use super::record_holders::RecordHolders;
 use super::restore_check::{build_start_response, propose_command};
 use crate::consensus::RaftNode;
-use crate::record::encode_record;
+use crate::record::{VERSIONED_FORMAT_VERSION, encode_record, encode_record_as};
 
 const CHUNK_BYTES: usize = 256 << 10;
 const CACHED_PART_COUNT: usize = 4;
@@ -189,6 +190,9 @@ fn encode_part(state: &ClusterState, part: MetadataPart) -> Result<Vec<u8>> {
     // The suspension can begin after `authorize_reader`.
     state.get_suspension().cloned().map_or(Ok(()), Err)?;
     Ok(match part {
+        MetadataPart::Configuration if state.has_feature_version(FeatureVersion::V8) => {
+            encode_record_as(VERSIONED_FORMAT_VERSION, &state.build_configuration())
+        }
         MetadataPart::Configuration => encode_record(&state.build_configuration()),
         MetadataPart::Actions(index) => encode_record(&state.load_action_page(index)),
         MetadataPart::Round(id) => encode_record(&state.load_round(id)?),

@@ -75,6 +75,7 @@ pub async fn recover_state(
 ) -> Result<()> {
     let machine = &raft_node.storage.machine;
     let heads = list_reachable_heads(&raft_node, &mut reports).await;
+    heads.iter().try_for_each(|(_, head)| head.feature_version.check_stored_data())?;
     let lost_logs = read_lost_logs(&raft_node, &heads).await?;
     lost_logs.iter().try_for_each(|(_, configuration)| configuration.get_revocations().check_identity(&caller))?;
     let own_role = machine.read_state().build_configuration().find_role(&caller);
@@ -111,9 +112,10 @@ pub async fn recover_state(
     let is_restart =
         continuity != Continuity::Unknown && (options.trust_disks || reports.has_quorum(&machine.read_state()));
     if machine.read_state().get_suspension().is_none() && (skipped.is_empty() || is_restart) {
-        let is_copy = continuity == Continuity::Unknown;
-        let command = Command::Timeline(machine.read_state().build_beginning(TimelineId(rand::random()), is_copy));
-        return propose_command_as(&raft_node, (!skipped.is_empty()).then_some(caller), command).await;
+        let (is_copy, skipped_at_ms) = (continuity == Continuity::Unknown, (!skipped.is_empty()).then(get_wall_time));
+        let command = machine.read_state().build_beginning(TimelineId(rand::random()), is_copy, skipped_at_ms);
+        return propose_command_as(&raft_node, (!skipped.is_empty()).then_some(caller), Command::Timeline(command))
+            .await;
     }
     if let Some(node) = outdated_node {
         let message = format!("{node} runs an earlier release than the leader; upgrade it, and repeat the command");

@@ -150,7 +150,7 @@ impl RestoreCheck {
         while raft.is_leader() && get_metrics(raft).current_term <= term {
             if !has_begun_timeline(&machine.read_state(), self.timeline) && self.is_confirmed() {
                 let is_copy = *self.continuity.lock() == Continuity::Unknown;
-                let command = machine.read_state().build_beginning(TimelineId(rand::random()), is_copy);
+                let command = machine.read_state().build_beginning(TimelineId(rand::random()), is_copy, None);
                 let _ = propose_command(&self.raft_node, command).await;
             }
             if has_begun_timeline(&machine.read_state(), self.timeline) {
@@ -237,7 +237,8 @@ impl RestoreCheck {
                 // It is not refused yet, because it would exit, and a recovery may cancel its removal.
                 if !self.record_removed_member(node, report) {
                     check_position_report(&self.raft_node, node, report).await?;
-                    self.reports.send_modify(|reports| reports.record_report(node, report));
+                    let state = self.raft_node.storage.machine.read_state();
+                    self.reports.send_modify(|reports| reports.record_report(&state, node, report));
                 }
                 let _ = timeout(Duration::from_millis(LONG_POLL_MS), changes.changed()).await;
                 Ok(Response::Pending)
@@ -279,7 +280,8 @@ impl RestoreCheck {
             return Ok(Response::Pending);
         }
         let start_task = || {
-            let outdated = collect_hellos().into_iter().find(|(_, hello)| hello.feature_version < FeatureVersion::V8);
+            let outdated =
+                collect_hellos().into_iter().find(|(_, hello)| hello.feature_version < FeatureVersion::get_supported());
             let (reports, continuity) = (self.reports.borrow().clone(), *self.continuity.lock());
             let findings = Findings {
                 reports,

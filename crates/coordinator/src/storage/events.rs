@@ -21,7 +21,7 @@ pub fn apply_proposal(
     let live_round = state.get_live_round().map(|round| round.shape.round);
     let is_duplicate = proposal.tag.is_some_and(|tag| state.find_request_result(tag, proposal.now_ms).is_some());
     let caller = proposal.caller.filter(|_| !is_duplicate);
-    let action = caller.and_then(|caller| proposal.command.build_action(version, proposal.now_ms, caller));
+    let action = caller.and_then(|caller| state.build_action(&proposal.command, version, proposal.now_ms, caller));
     let revoked_site = if let Command::RevokeSite { site } = *proposal.command { Some(site) } else { None };
     let result = state.apply_request(version, proposal.now_ms, Arc::unwrap_or_clone(proposal.command), proposal.tag);
     if let Some(action) = action.map(|action| ActionRecord { error: result.clone().err(), ..action }) {

@@ -151,6 +151,13 @@ fn write_first_state(
     Ok(database.commit_changes([Change::SetHeader(header)])?)
 }
 
+/// Call it once `Storage` has locked the directory, and before anything writes to it.
+pub fn delete_temporary_files(data_directory: &Path) {
+    for directory in [data_directory, &data_directory.join(RAFT_DIRECTORY)] {
+        shardfold_config::delete_temporary_files(directory);
+    }
+}
+
 /// Moves the Raft state aside, so that the next `Storage::open_directory` starts empty.
 pub fn discard_directory(data_directory: &Path) -> io::Result<()> {
     let discarded = data_directory.join(DISCARDED_DIRECTORY);

@@ -160,7 +160,11 @@ impl ClusterState {
 
     /// Generations follow the time in seconds, so that a restored log neither reuses nor fails to revoke a lost one.
     pub(super) fn compute_min_generation(&self) -> u32 {
-        if self.is_upgraded() { convert_to_generation(self.applied_at_ms).max(self.access.skipped_generation) } else { 0 }
+        if self.is_upgraded() {
+            convert_to_generation(self.applied_at_ms).max(self.access.skipped_generation)
+        } else {
+            0
+        }
     }
 
     /// Fails unless `name` is or can become that of an operator.
@@ -190,8 +194,12 @@ impl ClusterState {
         }
         let min_generation = self.compute_min_generation();
         let operator = self.access.operators.entry(name.clone()).or_default();
-        *operator =
-            Operator { last_generation: operator.last_generation.max(min_generation) + 1, is_revoked: false, role, was_never_added: false };
+        *operator = Operator {
+            last_generation: operator.last_generation.max(min_generation) + 1,
+            is_revoked: false,
+            role,
+            was_never_added: false,
+        };
         let (generation, first_ca_index) = (operator.last_generation, self.access.trusted_cas.first_index);
         self.record_access_event(Change::AdmitOperator { name, generation, issuer: caller.clone(), first_ca_index });
         Ok(Outcome::Generation(generation))

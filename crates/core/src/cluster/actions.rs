@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{ClusterState, Command, Configuration, TimelineCommand};
+use super::{ClusterState, Command, Configuration, FeatureVersion, TimelineCommand};
 use crate::identity::Identity;
 use crate::ids::{RoundId, TimelineId, UnixMillis, Version};
+use crate::layout::{LaneType, TensorSpec};
 use crate::protocol::archive::ArchiveChange;
 use crate::protocol::control::MAX_PAGE_LENGTH;
 use crate::protocol::metadata::{ActionPages, MIRRORED_RECORD_COUNT, MetadataHead, PAGE_VERSION_COUNT, Position};
@@ -19,6 +20,8 @@ use crate::protocol::records::{ActionRecord, RecordGaps};
 /// Parameters that are secret, internal, or as large as a model's list of tensors or a recovered state.
 const OMITTED_KEYS: [&str; 7] =
     ["assigned_timelines", "slice_digests", "secret_hash", "checked_at", "layout", "segments", "source"];
+
+const MAX_COPIED_NAME_COUNT: usize = 1024;
 
 fn remove_omitted_keys(value: &mut Value) {
     match value {
@@ -44,6 +47,9 @@ impl Command {
             return None;
         }
         let encoded = match self {
+            &Self::Timeline(TimelineCommand::BeginAfterSkip { timeline, .. }) => {
+                serde_json::to_value(TimelineCommand::Begin(timeline))
+            }
             Self::Timeline(command) => serde_json::to_value(command),
             Self::ChangeAccess { change, .. } => serde_json::to_value(change),
             _ => serde_json::to_value(self),
@@ -63,6 +69,31 @@ impl Command {
             parameters,
             error: None,
         })
+    }
+}
+
+impl ClusterState {
+    /// Like `Command::build_action`, with the parameters that this state's feature version adds.
+    pub fn build_action(
+        &self,
+        command: &Command,
+        version: Version,
+        time_ms: UnixMillis,
+        caller: Identity,
+    ) -> Option<ActionRecord> {
+        let mut action = command.build_action(version, time_ms, caller)?;
+        if let Command::ChangeModel { model, .. } = command
+            && self.has_feature_version(FeatureVersion::V8)
+        {
+            // Counters and masks are always copied.
+            let is_chosen = |tensor: &&TensorSpec| {
+                tensor.lane_type == LaneType::Byte && !matches!(tensor.dtype.as_str(), "I64" | "BOOL")
+            };
+            let names = model.layout.tensors.iter().filter(is_chosen).map(|tensor| tensor.name.as_str());
+            action.parameters["copied_tensor_count"] = names.clone().count().into();
+            action.parameters["copied_tensors"] = names.take(MAX_COPIED_NAME_COUNT).collect();
+        }
+        Some(action)
     }
 }
 

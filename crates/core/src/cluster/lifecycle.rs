@@ -84,6 +84,7 @@ impl ClusterState {
             schedule.options.is_kind_required &= self.has_feature_version(super::FeatureVersion::V4);
             if let Some(rates) = &mut schedule.options.learning_rate_schedule {
                 rates.set_after_round = Some(self.last_round);
+                rates.unrounded_rates.take_if(|_| !self.has_feature_version(FeatureVersion::V8));
             }
             schedule
         });
@@ -376,7 +377,9 @@ impl ClusterState {
         let build_conflict = |cause: &str| Err(Error::new(ErrorCode::Conflict, format!("round {id} {cause}")));
         match change {
             RoundChange::Delete if round.is_live() => return build_conflict("is still running; abort it instead"),
-            RoundChange::Delete if self.is_live_base(id) && !round.is_deleted => return build_conflict("is the base of the running round"),
+            RoundChange::Delete if self.is_live_base(id) && !round.is_deleted => {
+                return build_conflict("is the base of the running round");
+            }
             RoundChange::Delete if round.is_pinned => return build_conflict("is pinned; unpin it first"),
             RoundChange::Delete if self.has_needed_frozen_tensors(id) => {
                 return build_conflict("has the frozen tensors or files of the current model or of a kept round");

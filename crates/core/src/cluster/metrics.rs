@@ -79,7 +79,7 @@ impl ClusterState {
                 let order = match (own.2, lost.2) {
                     _ if !is_causal => None,
                     _ if !has_forked => Some(Ordering::Less),
-                    (Some(own), Some(lost)) => self.timelines.order_changes(own, timelines, lost),
+                    (Some(own), Some(lost)) => self.timelines.order_changes(&key, own, timelines, lost),
                     (own, lost) => Some(own.is_some().cmp(&lost.is_some())).filter(|order| order.is_ne()),
                 };
                 if is_causal && order.is_none() && own.0 != lost.0 {

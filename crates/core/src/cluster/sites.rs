@@ -120,7 +120,7 @@ impl ClusterState {
         for new in new_sites {
             // A skipped log may have issued certificates for the ID.
             if self.has_feature_version(FeatureVersion::V8)
-                && !self.timelines.skipped_log.is_empty()
+                && self.timelines.has_skipped()
                 && self.sites.get(&new.site).is_none_or(|site| site.is_revoked)
             {
                 self.raise_site_generation(new.site, self.compute_min_generation());

@@ -34,6 +34,7 @@ impl ClusterState {
             imported_state.iter_mut().for_each(|sum| sum.step_count = 0);
         }
         round.learning_rate_position.step_count = imported_state.first().map_or(0, |sum| sum.learning_rate_step_count);
+        round.learning_rate_position = self.resume_learning_rate(round.learning_rate_position);
         step.add_imported_state(imported_state);
         round.shape.step_output_count = step.output_kinds.len() as u32;
         Ok(self.add_result_dtype(round, result_dtype))

@@ -10,7 +10,7 @@ use crate::layout::{DEFAULT_UNSTEPPED_GLOBS, VARIANCE_GLOBS};
 use crate::layout::{LaneType, Layout, ResultRounding, TensorSpec};
 use crate::model::Model;
 use crate::protocol::view::RoundState;
-use crate::step::{LearningRateSchedule, Optimizer, RunningStatistics, Step};
+use crate::step::{LearningRatePosition, LearningRateSchedule, Optimizer, RunningStatistics, Step};
 use crate::sum_name::{SumKind, SumName};
 use crate::update_kind::{ResultDtype, UpdateKind};
 
@@ -98,7 +98,8 @@ impl ClusterState {
             )
         })?;
         let (mut optimizer, mut position) = (optimizer.clone(), base.learning_rate_position);
-        if let Some(rates) = rates {
+        if let Some(mut rates) = rates.copied() {
+            rates.unrounded_rates.take_if(|_| !self.has_feature_version(FeatureVersion::V8));
             position = rates.find_start(round.shape.round, position);
             optimizer.learning_rate = rates.compute_rate(optimizer.learning_rate, position.step_count);
             position.step_count = position.step_count.saturating_add(1);
@@ -133,13 +134,18 @@ impl ClusterState {
         Ok(round.add_step(step))
     }
 
+    /// Returns the position of the next round, if that returns to `position`.
+    pub(super) fn resume_learning_rate(&self, position: LearningRatePosition) -> LearningRatePosition {
+        if self.has_feature_version(FeatureVersion::V8) { position.resume_in(self.get_next_round()) } else { position }
+    }
+
     /// Returns a round without sites that commits the result and the state of `base` again.
     pub(crate) fn build_rollback_round(&self, base: RoundId) -> Result<Round> {
         let (base, manifest) = self.load_step_base(base)?;
         let mut round = Round {
             state: RoundState::Closed,
             base: Some(base.shape.round),
-            learning_rate_position: base.learning_rate_position,
+            learning_rate_position: self.resume_learning_rate(base.learning_rate_position),
             min_sites: 0,
             cutoff_at_ms: self.applied_at_ms,
             invited: Vec::new(),
@@ -175,7 +181,8 @@ impl ClusterState {
     /// Returns whether the live round or its sites need round `id`, which must then not be deleted.
     pub(super) fn is_live_base(&self, id: RoundId) -> bool {
         let is_base = |round: &Round| round.base == Some(id) || round.update_rules.stale_bases.contains(&id);
-        self.is_step_base(id) || self.has_feature_version(FeatureVersion::V8) && self.get_live_round().is_some_and(is_base)
+        self.is_step_base(id)
+            || self.has_feature_version(FeatureVersion::V8) && self.get_live_round().is_some_and(is_base)
     }
 
     /// Returns whether the live round's step reads round `id`.

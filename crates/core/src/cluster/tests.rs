@@ -8,6 +8,7 @@ use crate::geometry::VectorSpec;
 use crate::ids::{DiskId, Holder, SliceIndex};
 use crate::layout::{LaneType, Layout, TensorSpec};
 use crate::protocol::control::{Invitation, NewSite, RoundChange, RoundOptions};
+use crate::protocol::optimizer_options::OptimizerOptions;
 use crate::protocol::view::{RoundState, SiteOutcome};
 use crate::settings::NodeRole;
 
@@ -502,4 +503,47 @@ fn bases_of_the_live_round_are_neither_deleted_nor_expired() {
     fixture.commit(Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(1)) });
     fixture.commit(Command::ExpireRounds((1..=5).map(RoundId).collect()));
     assert_eq!(Vec::from_iter(fixture.state.collect_kept_rounds()), [2, 3, 4, 5]);
+}
+
+/// Commits the live round, which has a step and at most site 1.
+fn commit_step(fixture: &mut Fixture) {
+    fixture.announce_round();
+    let Round { base, invited, .. } = fixture.get_round().clone();
+    if let (Command::Offer { round, site, offer, waited_ms, metrics, .. }, [_]) =
+        (fixture.build_offer_command(1), &*invited)
+    {
+        fixture.commit(Command::Offer { round, site, offer, base, waited_ms, metrics });
+        fixture.accept_pass(0);
+    }
+    let first = fixture.state.load_manifest(RoundId(1)).unwrap();
+    let names = fixture.get_round().list_due_step_outputs();
+    let mut outputs = names.into_iter().map(|name| Acceptance { name, ..first.clone() });
+    let result = outputs.next().unwrap();
+    fixture.commit(Command::Accept(Acceptance { state: outputs.collect(), ..result }));
+}
+
+#[test]
+fn running_schedule_with_a_first_step_continues_from_a_rollback() {
+    let mut fixture = Fixture::new(1, 2, 1);
+    fixture.run_round();
+    let build_schedule = |first_step| {
+        let optimizer = Some(crate::step::OptimizerKind::Sgd);
+        let options = OptimizerOptions { optimizer, warmup_rounds: Some(100), first_step, ..Default::default() };
+        let options = options.build_round_options().unwrap();
+        let options = RoundOptions { cutoff_ms: CUTOFF_MS, deadline_ms: CUTOFF_MS, min_sites: 1, ..options };
+        Command::SetSchedule(Some(Schedule { every_ms: 1, options, is_base_latest: true }))
+    };
+    let take_step = |fixture: &mut Fixture, command: Command| {
+        let is_rollback = matches!(command, Command::OpenRollback { .. });
+        fixture.commit(command);
+        is_rollback.then(|| commit_step(fixture));
+        let last_round = fixture.state.last_round;
+        fixture.commit(Command::OpenScheduled { last_round, deleted_base: None, gradient_base: Default::default() });
+        commit_step(fixture);
+        fixture.get_round().learning_rate_position.step_count - 1
+    };
+    let roll_back = |base| Command::OpenRollback { request_id: base, base: RoundId(base) };
+    let commands =
+        [build_schedule(None), build_schedule(Some(50)), roll_back(2), roll_back(1), build_schedule(Some(70))];
+    assert_eq!(commands.map(|command| take_step(&mut fixture, command)), [0, 50, 1, 50, 70]);
 }

@@ -36,7 +36,9 @@ fn is_outcome_request_of_accepted_site(state: &ClusterState, identity: &Identity
         }
         _ => return false,
     };
-    state.load_round(id).is_ok_and(|round| round.shape.kind == RoundKind::Average && round.is_accepted_or_aborted(*site))
+    state
+        .load_round(id)
+        .is_ok_and(|round| round.shape.kind == RoundKind::Average && round.is_accepted_or_aborted(*site))
 }
 
 /// Returns the lowest role with which an operator may make `request`. A request that is not listed needs `Admin`.

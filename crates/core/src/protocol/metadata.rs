@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::opening::RoundOpening;
+use crate::feature_version::FeatureVersion;
 use crate::ids::{RoundId, RoundSet, TimelineId, Version};
 
 /// Aggregators fetch this many pages of actions, and the records of this many recent rounds besides the kept ones.
@@ -29,6 +30,9 @@ pub type Terms = BTreeMap<Version, u64>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MetadataHead {
     pub position: Position,
+    /// That of the cluster. A release before 0.8.0 names none.
+    #[serde(default)]
+    pub feature_version: FeatureVersion,
     /// Of two heads, the one with more timelines is later, whatever their versions.
     pub timeline_count: u64,
     /// When this changes, a round number may have got another record.

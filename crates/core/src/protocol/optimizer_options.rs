@@ -3,7 +3,7 @@
 use serde::Deserialize;
 
 use super::control::RoundOptions;
-use crate::constant::Constant;
+use crate::constant::{Constant, WideConstant};
 use crate::error::{Error, ErrorCode, Result};
 use crate::layout::DEFAULT_UNSTEPPED_GLOBS;
 use crate::step::{Algorithm, Decay, DecayKind, GradientBase, LearningRateSchedule, Optimizer, OptimizerKind};
@@ -52,11 +52,8 @@ fn take_positive(name: &str, option: &mut Option<f64>, default: f64) -> Result<C
 impl OptimizerOptions {
     /// Returns options without sites, times or a base. An option that the chosen optimizer does not use is an error.
     pub fn build_round_options(mut self) -> Result<RoundOptions> {
-        let optimizer = self.take_optimizer()?;
-        let learning_rate_schedule = match &optimizer {
-            Some(optimizer) => self.take_learning_rate_schedule(optimizer.learning_rate)?,
-            None => None,
-        };
+        let (optimizer, peak) = self.take_optimizer()?.unzip();
+        let learning_rate_schedule = peak.map(|peak| self.take_learning_rate_schedule(peak)).transpose()?.flatten();
         let unused_options = [
             (self.warmup_rounds.is_some() || self.decay.is_some(), "warmup_rounds and decay need an optimizer"),
             (self.decay_rounds.is_some(), "decay_rounds needs a decay, linear or cosine"),
@@ -83,12 +80,14 @@ impl OptimizerOptions {
         }
     }
 
-    fn take_learning_rate_schedule(&mut self, Constant(peak): Constant) -> Result<Option<LearningRateSchedule>> {
+    fn take_learning_rate_schedule(&mut self, peak: f64) -> Result<Option<LearningRateSchedule>> {
+        let unrounded_rates = [peak, self.final_learning_rate.unwrap_or(peak / 10.0)];
+        let peak = peak as f32;
         let decay = self.decay.take().map(|kind| {
             let Some(round_count @ 1..) = self.decay_rounds.take() else {
                 return build_option_error("a decay needs decay_rounds of at least 1".into());
             };
-            match take_positive("final_learning_rate", &mut self.final_learning_rate, f64::from(peak) / 10.0)? {
+            match take_positive("final_learning_rate", &mut self.final_learning_rate, unrounded_rates[1])? {
                 Constant(last) if last > peak => build_option_error(format!(
                     "final_learning_rate is {last}, but must be at most learning_rate, {peak}"
                 )),
@@ -101,10 +100,12 @@ impl OptimizerOptions {
             decay,
             first_step: self.first_step.take(),
             set_after_round: None,
+            unrounded_rates: Some(unrounded_rates.map(WideConstant)),
         }))
     }
 
-    fn take_optimizer(&mut self) -> Result<Option<Optimizer>> {
+    /// Returns the optimizer, and its learning rate before the rounding to float32.
+    fn take_optimizer(&mut self) -> Result<Option<(Optimizer, f64)>> {
         let mut take_momentum = || take_decay("momentum", &mut self.momentum, 0.9);
         let (algorithm, default_learning_rate) = match self.optimizer.unwrap_or(OptimizerKind::None) {
             OptimizerKind::None => return Ok(None),
@@ -120,12 +121,14 @@ impl OptimizerOptions {
             Some(globs) if globs.is_empty() => globs,
             globs => DEFAULT_UNSTEPPED_GLOBS.map(String::from).into_iter().chain(globs.unwrap_or_default()).collect(),
         };
-        Ok(Some(Optimizer {
+        let unrounded_rate = self.learning_rate.unwrap_or(default_learning_rate);
+        let optimizer = Optimizer {
             algorithm,
             updates: self.updates.unwrap_or_default(),
             learning_rate: take_positive("learning_rate", &mut self.learning_rate, default_learning_rate)?,
             unstepped_globs,
             gradient_base: GradientBase::Served,
-        }))
+        };
+        Ok(Some((optimizer, unrounded_rate)))
     }
 }

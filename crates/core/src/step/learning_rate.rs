@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::constant::Constant;
+use crate::constant::{Constant, WideConstant};
 use crate::ids::RoundId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,19 +34,27 @@ pub struct LearningRateSchedule {
     /// The last round when `schedule set` was applied. `first_step` does not replace a count that a later round has started.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub set_after_round: Option<RoundId>,
+    /// The peak and the final rate before their rounding to float32. They are ignored before feature version 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unrounded_rates: Option<[WideConstant; 2]>,
 }
 
 /// How far a round's result is in a `LearningRateSchedule`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LearningRatePosition {
     pub step_count: u64,
-    /// The last ancestor that has applied a `first_step`, or 0.
+    /// The last ancestor that has applied a `first_step` or, as a rollback or an import, an earlier count. Otherwise 0.
     pub restarted_in: RoundId,
 }
 
 impl LearningRatePosition {
     pub fn is_initial(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Returns this position for `round`, which returns to it. No running schedule's `first_step` then replaces the count.
+    pub(crate) fn resume_in(self, round: RoundId) -> Self {
+        Self { restarted_in: if self.step_count > 0 { round } else { self.restarted_in }, ..self }
     }
 }
 
@@ -68,17 +76,22 @@ impl LearningRateSchedule {
     }
 
     /// Returns the learning rate of `step`, which counts from 0.
-    pub(crate) fn compute_rate(&self, Constant(peak): Constant, step: u64) -> Constant {
-        let (peak, warmup_count) = (f64::from(peak), u64::from(self.warmup_round_count));
+    pub(crate) fn compute_rate(&self, peak: Constant, step: u64) -> Constant {
+        let widen_rate = |Constant(rate), index: usize| {
+            let unrounded = self.unrounded_rates.map(|rates| rates[index].0);
+            unrounded.filter(|&unrounded| unrounded as f32 == rate).unwrap_or(rate.into())
+        };
+        let (peak, warmup_count) = (widen_rate(peak, 0), u64::from(self.warmup_round_count));
         let rate = match self.decay {
             _ if step < warmup_count => peak * (step + 1) as f64 / warmup_count as f64,
             None => peak,
-            Some(Decay { kind, round_count, final_learning_rate: Constant(last) }) => {
+            Some(Decay { kind, round_count, final_learning_rate }) => {
+                let last = widen_rate(final_learning_rate, 1);
                 let remaining_count = u64::from(round_count).saturating_sub(step - warmup_count);
                 let remaining = remaining_count as f64 / f64::from(round_count.max(1));
                 let sine = compute_sine(remaining * std::f64::consts::FRAC_PI_2);
                 let factor = if kind == DecayKind::Linear { remaining } else { sine * sine };
-                f64::from(last) + (peak - f64::from(last)) * factor
+                last + (peak - last) * factor
             }
         };
         Constant(rate as f32)
@@ -102,7 +115,13 @@ mod tests {
 
     fn build_schedule(kind: DecayKind, round_count: u32) -> LearningRateSchedule {
         let decay = Some(Decay { kind, round_count, final_learning_rate: Constant(0.25) });
-        LearningRateSchedule { warmup_round_count: 2, decay, first_step: None, set_after_round: None }
+        LearningRateSchedule {
+            warmup_round_count: 2,
+            decay,
+            first_step: None,
+            set_after_round: None,
+            unrounded_rates: None,
+        }
     }
 
     #[test]

@@ -118,7 +118,8 @@ pub async fn run_site_command(command: SiteCommand, context: &Context) -> Result
         SiteCommand::Revoke { site } => {
             client.revoke_site(site).await?;
             let was_known = !client.list_sites().await?.iter().any(|info| info.site == site && info.was_never_added);
-            let text = format!("Revoked site {site}.{}", if was_known { "" } else { " The cluster did not know this ID." });
+            let text =
+                format!("Revoked site {site}.{}", if was_known { "" } else { " The cluster did not know this ID." });
             context.output.print_result(&json!({"site": site, "was_known": was_known}), text);
         }
         SiteCommand::List => {

@@ -74,8 +74,11 @@ impl Cluster {
             expected.site_timeout_ms.is_none_or(|value| value == actual.site_timeout_ms),
             "site_timeout is reverted"
         );
+        // If nothing orders two changes, the lower limit stays and `status` says so.
+        let is_undecided = self.state.get_undecided_settings().contains("max_norm_ratio");
+        let is_kept = |Constant(last), Constant(kept)| kept == last || is_undecided && kept < last;
         assert!(
-            expected.max_norm_ratio.is_none_or(|ratio| Some(ratio) == actual.max_norm_ratio),
+            expected.max_norm_ratio.is_none_or(|last| actual.max_norm_ratio.is_some_and(|kept| is_kept(last, kept))),
             "max_norm_ratio is reverted"
         );
         assert!(actual.keep_rounds.is_none() || actual.keep_rounds >= expected.keep_rounds, "keep_rounds is lowered");

@@ -1,8 +1,9 @@
 //! Orders the changes of two diverged logs without their wall clocks, which may differ by a day.
 //!
 //! A change follows those that its log had reached. `recover --skip-silent` runs after the coordinators of the skipped log
-//! have stopped, so a change after it also follows all of that log's. If both changes or neither follow such a recovery,
-//! their order is undecided: the merge keeps the value that deletes less and grants less, and `status` names the setting.
+//! have stopped, so a change after it also follows each change that came after no skip, or after one that its log knew
+//! by then. Any other order is undecided, as after two skips from one backup: the merge keeps the value that deletes less
+//! and grants less, and `status` names the setting.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -37,26 +38,52 @@ pub(super) struct Choice {
 }
 
 impl Timelines {
-    /// Returns whether `skip` is a recovery of another log, after it diverged from this one.
-    pub(super) fn lacks_skip(&self, skip: Option<TimelineId>) -> bool {
-        skip.is_some_and(|timeline| !self.is_known(timeline))
+    /// Returns whether this log or one that it has merged has ever gone on without some aggregators.
+    pub(in crate::cluster) fn has_skipped(&self) -> bool {
+        self.last_skip.is_some() || !self.skipped_log.is_empty()
+    }
+
+    /// Returns whether this log's `skip` came after `other_skip`, the last one of another change or log.
+    pub(super) fn is_later_skip(&self, skip: Option<TimelineId>, other_skip: Option<TimelineId>) -> bool {
+        let earlier_skips = skip.and_then(|skip| self.earlier_skips.get(&skip));
+        earlier_skips.is_some_and(|skips| other_skip.is_none_or(|other| skips.contains(&other)))
+    }
+
+    /// Adds the skips of a merged log.
+    pub(super) fn merge_skips(&mut self, other: &Self) {
+        if other.last_skip.is_some_and(|skip| !self.earlier_skips.contains_key(&skip)) {
+            self.last_skip = other.last_skip;
+        }
+        self.earlier_skips.extend(other.earlier_skips.clone());
     }
 
     /// Returns `Less` if the change `own` of this suspended log precedes the change `lost` of `other`.
     pub(in crate::cluster) fn order_changes(
         &self,
+        key: &str,
         own: SettingChange,
         other: &Self,
         lost: SettingChange,
     ) -> Option<Ordering> {
         let has_reached = |log: &Self, change: SettingChange| log.has_reached(change.entry, Version(u64::MAX));
         let by_entries = has_reached(self, lost).cmp(&has_reached(other, own));
-        let by_skips = other.lacks_skip(own.last_skip).cmp(&self.lacks_skip(lost.last_skip));
-        Some(by_entries.then(by_skips)).filter(|order| order.is_ne())
+        let by_skips =
+            self.is_later_skip(own.last_skip, lost.last_skip).cmp(&other.is_later_skip(lost.last_skip, own.last_skip));
+        // An undecided value stands for two changes, and names the skip of only one.
+        let is_undecided = [self, other].iter().any(|log| log.undecided_settings.contains(key));
+        Some(if is_undecided { by_entries } else { by_entries.then(by_skips) }).filter(|order| order.is_ne())
     }
 }
 
 impl ClusterState {
+    /// Makes the changes and the certificates of `timeline` later than those that only skipped aggregators know.
+    pub(super) fn record_skip(&mut self, timeline: TimelineId, wall_time_ms: UnixMillis) {
+        let known_skips = self.timelines.earlier_skips.keys().copied().collect();
+        self.timelines.earlier_skips.insert(timeline, known_skips);
+        self.timelines.last_skip = Some(timeline);
+        self.access.skip_generations(wall_time_ms);
+    }
+
     /// Describes the entry that is being applied.
     pub(in crate::cluster) fn build_setting_change(&self) -> SettingChange {
         SettingChange { entry: self.get_position(), time_ms: self.applied_at_ms, last_skip: self.timelines.last_skip }
@@ -83,7 +110,8 @@ fn rank_setting(value: &SettingValue) -> f64 {
 /// Returns the values of `configuration` by `Setting::build_key`.
 pub(super) fn list_choices(configuration: &Configuration) -> BTreeMap<String, Choice> {
     let mut choices = BTreeMap::new();
-    let mut add_choice = |setting: Setting, value, caution| choices.insert(setting.build_key(), Choice { value, caution });
+    let mut add_choice =
+        |setting: Setting, value, caution| choices.insert(setting.build_key(), Choice { value, caution });
     for value in configuration.settings.clone().into_values() {
         add_choice(Setting::Cluster(value.get_name()), json!(value), rank_setting(&value));
     }
@@ -99,7 +127,11 @@ pub(super) fn list_choices(configuration: &Configuration) -> BTreeMap<String, Ch
     for (&id, site) in &configuration.sites {
         add_choice(Setting::Admission(id), json!(site.name), 0.0);
         add_choice(Setting::Invitation(id), json!(site.get_invitation_hash()), 0.0);
-        add_choice(Setting::MaxWeight(id), json!(site.max_weight), rank_limit(site.max_weight.map(|limit| limit as f64)));
+        add_choice(
+            Setting::MaxWeight(id),
+            json!(site.max_weight),
+            rank_limit(site.max_weight.map(|limit| limit as f64)),
+        );
     }
     for (name, node) in &configuration.nodes {
         add_choice(Setting::Drain(name), json!(node.is_draining), (!node.is_draining).into());

@@ -71,7 +71,8 @@ fn describe_values(Fixture { state, .. }: &Fixture) -> String {
 
 #[test]
 fn change_after_a_skip_overrides_the_skipped_log_at_any_skew() {
-    let neutral_pairs = [[1000, 2000].map(SettingValue::SiteTimeoutMs).map(change_setting), [0.1, 0.9].map(attach_metric)];
+    let neutral_pairs =
+        [[1000, 2000].map(SettingValue::SiteTimeoutMs).map(change_setting), [0.1, 0.9].map(attach_metric)];
     for [first, second] in list_change_pairs().into_iter().chain(neutral_pairs) {
         for (earlier, later) in [(&first, &second), (&second, &first)] {
             for skew_ms in SKEWS_MS {
@@ -173,7 +174,13 @@ fn no_certificate_of_a_skipped_log_outlasts_a_revocation_or_an_addition_of_its_n
 
 fn add_aggregator(name: &str, private_address: &str, failure_domain: &str) -> Command {
     let [name, private_address, failure_domain] = [name, private_address, failure_domain].map(String::from);
-    Command::AddNode(NodeSpec { name, role: NodeRole::Aggregator, private_address, failure_domain, ..Default::default() })
+    Command::AddNode(NodeSpec {
+        name,
+        role: NodeRole::Aggregator,
+        private_address,
+        failure_domain,
+        ..Default::default()
+    })
 }
 
 fn merge_node_changes(lost_commands: Vec<Command>, own_commands: Vec<Command>) -> [Fixture; 2] {

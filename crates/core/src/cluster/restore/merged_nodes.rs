@@ -68,7 +68,8 @@ impl ClusterState {
     /// Ends drains until the active aggregators are in two failure domains. Each log has checked only its own drains.
     pub(super) fn keep_two_failure_domains(&mut self) {
         let is_drained = |node: &&Node| node.spec.role == NodeRole::Aggregator && node.is_draining;
-        let mut names: Vec<NodeName> = self.nodes.values().filter(is_drained).map(|node| node.spec.name.clone()).collect();
+        let mut names: Vec<NodeName> =
+            self.nodes.values().filter(is_drained).map(|node| node.spec.name.clone()).collect();
         names.sort_by_key(|name| self.timelines.deferred_removals.contains(name));
         for name in names {
             let mut active = self.nodes.values().filter(|node| node.is_active_aggregator());

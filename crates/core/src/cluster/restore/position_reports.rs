@@ -60,11 +60,13 @@ impl ClusterState {
 }
 
 impl PositionReports {
-    /// A second process with the same name may have an older disk, so the later head stays.
-    pub fn record_report(&mut self, node: &str, report: &PositionReport) {
+    /// A second process with the same name may have an older disk, or that of another log. So a head that `state` lacks
+    /// stays, and then the later one.
+    pub fn record_report(&mut self, state: &ClusterState, node: &str, report: &PositionReport) {
         self.assigned_timelines.insert(report.assigned.timeline);
         let known = self.heads.entry(node.into()).or_default();
-        if report.stored.as_ref().map(rank_head) > known.as_ref().map(rank_head) {
+        let rank_report = |head: &MetadataHead| (!state.has_reached(head.position), rank_head(head));
+        if report.stored.as_ref().map(rank_report) > known.as_ref().map(rank_report) {
             known.clone_from(&report.stored);
         }
     }

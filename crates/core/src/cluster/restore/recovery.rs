@@ -154,7 +154,7 @@ impl ClusterState {
             timeline,
             source,
             has_silent_aggregator: !skipped_aggregators.is_empty(),
-            feature_version: FeatureVersion::V8,
+            feature_version: FeatureVersion::get_supported(),
             has_action_gap: !skipped_aggregators.is_empty(),
             discarded_rounds: Vec::new(),
             skipped_aggregators: skipped_aggregators.clone(),
@@ -196,7 +196,8 @@ impl ClusterState {
             if self.has_feature_version(FeatureVersion::V6) && self.timelines.is_prefix_of(&configuration.timelines) {
                 self.cancel_removals(&configuration);
             }
-            let keys = if is_v4 { self.merge_setting_changes(&configuration, position, has_forked) } else { BTreeSet::new() };
+            let keys =
+                if is_v4 { self.merge_setting_changes(&configuration, position, has_forked) } else { BTreeSet::new() };
             let lost_settings = if has_forked { LostSettings::Listed(keys) } else { LostSettings::All };
             self.timelines.fork_count = self.timelines.fork_count.max(head.fork_count) + u64::from(has_forked);
             self.add_aborted_rounds(&head, &possibly_committed);
@@ -224,7 +225,11 @@ impl ClusterState {
                 self.defer_removals(&mut configuration, has_own_copies, &recovery.further_nodes);
                 self.restore_max_staleness(head.live_round.as_ref().map(|round| round.update_rules.max_staleness));
             }
-            self.merge_evaluations(std::mem::take(&mut configuration.evaluations), &configuration.timelines, has_forked);
+            self.merge_evaluations(
+                std::mem::take(&mut configuration.evaluations),
+                &configuration.timelines,
+                has_forked,
+            );
             self.merge_timelines(&head, &configuration.timelines, has_forked);
             self.merge_configuration(configuration, &lost_settings);
             if is_v4 {
@@ -247,8 +252,7 @@ impl ClusterState {
             self.mark_readers_incomplete();
         }
         if has_silent_aggregator && self.has_feature_version(FeatureVersion::V8) {
-            self.timelines.last_skip = Some(timeline);
-            self.access.skip_generations(recovery.wall_time_ms);
+            self.record_skip(timeline, recovery.wall_time_ms);
         }
         if is_v4 {
             self.skip_aggregators(recovery.skipped_aggregators, recovery.wall_time_ms);
@@ -378,9 +382,7 @@ impl ClusterState {
             self.timelines.node_conflicts.clear();
         }
         self.timelines.node_conflicts.extend(other.node_conflicts.clone());
-        if self.timelines.lacks_skip(other.last_skip) {
-            self.timelines.last_skip = other.last_skip;
-        }
+        self.timelines.merge_skips(other);
         self.timelines.action_gaps_at_ms.extend(&other.action_gaps_at_ms);
         self.timelines.unconfirmed_removals.extend(other.unconfirmed_removals.clone());
         self.timelines.skipped_log.merge_rounds(&other.skipped_log);

@@ -169,11 +169,10 @@ impl LostSettings {
 fn overrides_retention(first: &Timelines, second: &Timelines, is_causal: bool) -> bool {
     let [change, replaced] = [first, second].map(|log| log.setting_changes.get(&KEEP_ROUNDS.build_key()));
     let is_later = |change: &SettingChange| match is_causal {
-        true => second.lacks_skip(change.last_skip) && !first.lacks_skip(second.last_skip),
+        true => first.is_later_skip(change.last_skip, second.last_skip),
         false => change.time_ms > second.began_at_ms,
     };
-    change.is_some_and(is_later)
-        && replaced.is_none_or(|replaced| first.has_reached(replaced.entry, Version(u64::MAX)))
+    change.is_some_and(is_later) && replaced.is_none_or(|replaced| first.has_reached(replaced.entry, Version(u64::MAX)))
 }
 
 impl Timelines {
@@ -288,8 +287,11 @@ impl ClusterState {
         let is_unchanged = |key: &&String| !has_forked || !self.timelines.has_own_change_of(key, &other.timelines);
         let inherited = Vec::from_iter(other.timelines.undecided_settings.iter().filter(is_unchanged).cloned());
         self.timelines.undecided_settings.extend(inherited);
-        let [shorter, longer] =
-            if own_count < other_count { [&self.timelines, &other.timelines] } else { [&other.timelines, &self.timelines] };
+        let [shorter, longer] = if own_count < other_count {
+            [&self.timelines, &other.timelines]
+        } else {
+            [&other.timelines, &self.timelines]
+        };
         let is_shorter_discarded = own_count != other_count
             && takes_retention == (other_count > own_count)
             && shorter.has_own_change(KEEP_ROUNDS, longer);
@@ -311,7 +313,8 @@ impl ClusterState {
                     (true, false) => (true, lost),
                     (false, true) => continue,
                     _ => {
-                        let order = self.timelines.order_changes(own, &other.timelines, lost).filter(|_| is_causal);
+                        let order =
+                            self.timelines.order_changes(key, own, &other.timelines, lost).filter(|_| is_causal);
                         let is_taken = match (order, &choices) {
                             (Some(order), _) => order.is_lt(),
                             (None, Some([own_choices, lost_choices])) => {

@@ -26,6 +26,11 @@ pub enum TimelineCommand {
     Begin(TimelineId),
     /// `Begin` on a restored backup or a copy of the files, which may lack readers. It needs feature version 8.
     BeginOnCopy(TimelineId),
+    /// `Begin` without the reports of some aggregators, which orders the logs like a `Recover`. It needs feature version 8.
+    BeginAfterSkip {
+        timeline: TimelineId,
+        wall_time_ms: UnixMillis,
+    },
     /// Refuses every other kind of command from now on, if `report` names entries that this log lacks.
     Suspend {
         node: NodeName,
@@ -92,6 +97,9 @@ pub(crate) struct Timelines {
     /// The timeline that the last recovery with skipped aggregators began, from feature version 8 on. See `causality`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) last_skip: Option<TimelineId>,
+    /// For each such timeline of this log and of those merged into it, the ones that its log knew when it began.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) earlier_skips: BTreeMap<TimelineId, BTreeSet<TimelineId>>,
     /// The keys of the settings for which a merge has chosen between two values, until they are set again.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(in crate::cluster) undecided_settings: BTreeSet<String>,
@@ -198,6 +206,7 @@ impl ClusterState {
         let Timelines { current, ends, fork_count, configuration_changed_at, .. } = &self.timelines;
         MetadataHead {
             position: self.get_head_position(),
+            feature_version: self.feature_version,
             timeline_count: ends.len() as u64,
             fork_count: *fork_count,
             configuration: Position { timeline: *current, version: *configuration_changed_at },
@@ -218,14 +227,23 @@ impl ClusterState {
     }
 
     /// Returns the entry with which a leader begins to serve. `is_copy` means that its files may not be the original ones.
-    pub fn build_beginning(&self, timeline: TimelineId, is_copy: bool) -> TimelineCommand {
-        match is_copy && self.has_feature_version(FeatureVersion::V8) {
-            true => TimelineCommand::BeginOnCopy(timeline),
-            false => TimelineCommand::Begin(timeline),
+    /// `skipped_at_ms` is the wall time, if some aggregators have not reported.
+    pub fn build_beginning(
+        &self,
+        timeline: TimelineId,
+        is_copy: bool,
+        skipped_at_ms: Option<UnixMillis>,
+    ) -> TimelineCommand {
+        match self.has_feature_version(FeatureVersion::V8) {
+            true if is_copy => TimelineCommand::BeginOnCopy(timeline),
+            true if let Some(wall_time_ms) = skipped_at_ms => {
+                TimelineCommand::BeginAfterSkip { timeline, wall_time_ms }
+            }
+            _ => TimelineCommand::Begin(timeline),
         }
     }
 
-    pub(crate) fn get_undecided_settings(&self) -> &BTreeSet<String> {
+    pub fn get_undecided_settings(&self) -> &BTreeSet<String> {
         &self.timelines.undecided_settings
     }
 
@@ -260,6 +278,10 @@ impl ClusterState {
             (TimelineCommand::BeginOnCopy(timeline), _) => {
                 self.apply_timeline_command(previous_version, TimelineCommand::Begin(timeline))?;
                 self.mark_readers_incomplete();
+            }
+            (TimelineCommand::BeginAfterSkip { timeline, wall_time_ms }, _) => {
+                self.apply_timeline_command(previous_version, TimelineCommand::Begin(timeline))?;
+                self.record_skip(timeline, wall_time_ms);
             }
             (TimelineCommand::Begin(_), Some(suspension)) => return Err(suspension),
             (TimelineCommand::Begin(timeline), None) => {

@@ -11,7 +11,7 @@ use super::*;
 use crate::chain::Offer;
 use crate::cluster::restore::merge_tests::{copy_fixture, merge_log, skip_aggregator};
 use crate::cluster::{ClusterState, TimelineCommand};
-use crate::constant::Constant;
+use crate::constant::{Constant, WideConstant};
 use crate::geometry::VectorSpec;
 use crate::ids::{RoundId, TimelineId};
 use crate::metrics::{MetricValue, MetricValues};
@@ -93,6 +93,7 @@ impl Generator {
                 }),
                 first_step: self.choose_option(0).map(|step| step as u32),
                 set_after_round: None,
+                unrounded_rates: Some([self.choose_constant(); 2].map(|rate| WideConstant(rate.0.into()))),
             }),
             sites: self.choose(&[None, None, None, Some(vec![SiteId(1), SiteId(2)])]),
             result_dtype: self.choose(&[ResultDtype::F32, ResultDtype::F32, ResultDtype::BF16]),
