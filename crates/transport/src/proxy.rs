@@ -12,6 +12,8 @@ use tokio::net::TcpStream;
 use crate::dial::connect_socket;
 
 const MAX_RESPONSE_BYTES: u64 = 16 << 10;
+/// Another response follows each of these.
+const INTERIM_STATUSES: std::ops::Range<u16> = 100..200;
 const MAX_HEADER_COUNT: usize = 100;
 
 /// A failure that only another value of `HTTPS_PROXY` can fix. It never contains the password.
@@ -63,6 +65,16 @@ impl ProxySettings {
     }
 }
 
+/// Returns the length and the status of the response at the start of `bytes`, or `None` if it is incomplete.
+fn parse_response(bytes: &[u8]) -> io::Result<Option<(usize, u16)>> {
+    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
+    let mut response = httparse::Response::new(&mut headers);
+    Ok(match response.parse(bytes).map_err(io::Error::other)? {
+        httparse::Status::Complete(byte_count) => Some((byte_count, response.code.unwrap_or_default())),
+        httparse::Status::Partial => None,
+    })
+}
+
 impl Proxy {
     pub fn format_address(&self) -> String {
         format!("{}:{}", self.0.uri().host().unwrap_or_default(), self.0.uri().port_u16().unwrap_or(80))
@@ -90,12 +102,32 @@ impl Proxy {
         socket.write_all(format!("CONNECT {target} HTTP/1.1\r\nHost: {target}\r\n{header}\r\n").as_bytes()).await?;
         let (mut bytes, mut limited) = (Vec::new(), socket.take(MAX_RESPONSE_BYTES));
         while limited.read_buf(&mut bytes).await? > 0 {
-            let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
-            let mut response = httparse::Response::new(&mut headers);
-            if response.parse(&bytes).map_err(io::Error::other)?.is_complete() {
-                return Ok((limited.into_inner(), response.code.unwrap_or_default()));
+            while let Some((byte_count, status)) = parse_response(&bytes)? {
+                if !INTERIM_STATUSES.contains(&status) {
+                    return Ok((limited.into_inner(), status));
+                }
+                bytes.drain(..byte_count);
             }
         }
         Err(io::Error::new(io::ErrorKind::UnexpectedEof, "its response to CONNECT is incomplete or too long"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn skip_interim_responses() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let matcher = Matcher::builder().https(format!("http://{}", listener.local_addr().unwrap())).build();
+        let proxy = Proxy(matcher.intercept(&"https://node.invalid".parse().unwrap()).unwrap());
+        let answering = async {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            let responses = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 102 Processing\r\n\r\nHTTP/1.1 200 OK\r\n\r\n";
+            socket.write_all(responses.as_bytes()).await.unwrap();
+            socket
+        };
+        tokio::join!(proxy.open_tunnel("node.invalid:1"), answering).0.unwrap();
     }
 }
