@@ -3,7 +3,7 @@
 pub(crate) mod known_results;
 
 use std::fs::{File, Permissions};
-use std::io::{self, Write};
+use std::io::{self, BufReader, BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
@@ -24,14 +24,16 @@ impl CacheFile {
 
     /// Returns `None` unless the file is whole.
     pub fn load_value<T: DeserializeOwned>(&self) -> Option<T> {
-        serde_json::from_slice(&std::fs::read(&self.path).ok()?).ok()
+        serde_json::from_reader(BufReader::new(File::open(&self.path).ok()?)).ok()
     }
 
     /// Only the user can read the file, because `value` may have a key.
     pub fn store_value(&self, value: &impl Serialize) -> io::Result<()> {
         std::fs::create_dir_all(self.path.parent().expect("the path is in the cache directory"))?;
-        let mut file = File::create(&self.path)?;
+        let file = File::create(&self.path)?;
         file.set_permissions(Permissions::from_mode(0o600))?;
-        file.write_all(&serde_json::to_vec(value)?)
+        let mut writer = BufWriter::new(file);
+        serde_json::to_writer(&mut writer, value)?;
+        writer.flush()
     }
 }

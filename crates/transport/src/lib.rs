@@ -8,6 +8,7 @@ mod control;
 mod dial;
 mod frame;
 mod gcm;
+mod heap;
 pub mod object;
 mod output;
 pub mod pages;
@@ -32,6 +33,7 @@ pub use compression::{CpuGovernor, DiskWaitBudget, LinkMeter};
 pub use control::{ControlClient, MAX_CONTROL_MESSAGE_BYTES, RequestTagger, is_handshake_refusal};
 pub use frame::{FrameDecoder, FrameReader, FrameWriter, encode_frame};
 pub use gcm::{GcmKey, TAG_BYTES};
+pub use heap::release_free_heap;
 pub use rate_limiter::RateLimiter;
 pub use record::MAX_PLAINTEXT_BYTES;
 pub use socket::{

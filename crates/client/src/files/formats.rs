@@ -28,6 +28,9 @@ pub const SIGNATURE_BYTES: u64 = 16;
 const WRITER_KEY: &str = "written_by";
 const WRITER_NAME: &str = "shardfold";
 
+/// A header or an index of this size lists about 10,000 tensors.
+const LARGE_LIST_BYTES: usize = 1 << 20;
+
 pub type ParseResult<T> = Result<T, String>;
 
 /// One tensor of a file.
@@ -80,12 +83,20 @@ pub fn parse_safetensors_data_offset(prefix: &[u8], file_bytes: u64) -> ParseRes
     Ok(LENGTH_PREFIX_BYTES + header_bytes)
 }
 
+/// Parses a list of tensors. The steps of a command run on different threads, so the copies of a long list that earlier
+/// steps have freed would stay resident beside this one.
+pub(super) fn parse_tensor_list<'a, T: Deserialize<'a>>(json: &'a [u8]) -> serde_json::Result<T> {
+    if json.len() >= LARGE_LIST_BYTES {
+        shardfold_transport::release_free_heap();
+    }
+    serde_json::from_slice(json)
+}
+
 /// Parses the header of a safetensors file of `file_bytes` bytes. `prefix` is the file up to its data, or more.
 pub fn parse_safetensors_header(prefix: &[u8], file_bytes: u64) -> ParseResult<Header> {
     let data_offset = parse_safetensors_data_offset(prefix, file_bytes)?;
     let json = prefix.get(LENGTH_PREFIX_BYTES as usize..data_offset as usize).ok_or("the header is truncated")?;
-    let mut header: Header =
-        serde_json::from_slice(json).map_err(|error| format!("invalid safetensors header: {error}"))?;
+    let mut header: Header = parse_tensor_list(json).map_err(|error| format!("invalid safetensors header: {error}"))?;
     header.tensors.sort_by_key(|tensor| (tensor.offset, tensor.byte_count));
     let mut end = 0u128;
     for tensor in &mut header.tensors {
@@ -271,8 +282,7 @@ impl Index {
 
 pub fn parse_index(bytes: &[u8]) -> ParseResult<Index> {
     let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
-    let mut index: Index =
-        serde_json::from_slice(json).map_err(|error| format!("invalid checkpoint index: {error}"))?;
+    let mut index: Index = parse_tensor_list(json).map_err(|error| format!("invalid checkpoint index: {error}"))?;
     for name in index.weight_map.values_mut() {
         *name = name.trim_start_matches("./").into();
     }

@@ -254,7 +254,7 @@ pub(super) fn read_tensor_entries(path: &Path) -> io::Result<Option<Vec<TensorEn
     let remaining_bytes = data_offset.saturating_sub(bytes.len() as u64);
     bytes.reserve_exact(remaining_bytes as usize);
     file.take(remaining_bytes).read_to_end(&mut bytes)?;
-    let header = serde_json::from_slice::<Header>(&bytes[formats::LENGTH_PREFIX_BYTES as usize..]);
+    let header = formats::parse_tensor_list::<Header>(&bytes[formats::LENGTH_PREFIX_BYTES as usize..]);
     Ok(header.ok().map(|header| header.tensors))
 }
 

@@ -6,10 +6,13 @@
 //!
 //! A tag is the GMAC of the NH hashes of the block's chunks. journal/upload-hashing.md has the alternatives.
 
+use std::ops::Range;
+
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use shardfold_core::ids::SliceIndex;
 
 use super::nh::NhKey;
+use super::tag_list::TagList;
 
 /// The secret of one update's tags. The site's ranks share it, and the digest cache stores it.
 pub(crate) type TagSecret = [u8; 16];
@@ -46,20 +49,28 @@ impl TagKey {
 /// The tags of all blocks of an offered update.
 pub(super) struct BlockTags {
     key: TagKey,
-    /// Indexed by slice, and then by block.
-    tags: Vec<Vec<u64>>,
+    /// In the order of the slices, and then of their blocks.
+    tags: TagList,
+    /// The indexes of each slice's tags.
+    slices: Vec<Range<usize>>,
+}
+
+/// Returns the indexes of the tags of consecutive slices with `block_counts`.
+pub(super) fn locate_slice_tags(block_counts: impl Iterator<Item = u32>) -> Vec<Range<usize>> {
+    let locate_slice = |end: &mut usize, count: u32| Some(std::mem::replace(end, *end + count as usize)..*end);
+    block_counts.scan(0, locate_slice).collect()
 }
 
 impl BlockTags {
-    pub fn new(secret: &TagSecret, tags: Vec<Vec<u64>>) -> Self {
-        Self { key: TagKey::new(secret), tags }
+    pub fn new(secret: &TagSecret, tags: TagList, block_counts: impl Iterator<Item = u32>) -> Self {
+        Self { key: TagKey::new(secret), tags, slices: locate_slice_tags(block_counts) }
     }
 
     pub fn is_offered_block(&self, slice: SliceIndex, block: u32, bytes: &[u8]) -> bool {
         #[cfg(feature = "failpoints")]
         fail::fail_point!("client-skip-tag-check", |_| true);
-        let offered = self.tags.get(slice.0 as usize).and_then(|tags| tags.get(block as usize));
-        offered == Some(&self.key.compute_tag(slice, block, bytes))
+        let offered = self.slices.get(slice.0 as usize).and_then(|indexes| indexes.clone().nth(block as usize));
+        offered.and_then(|index| self.tags.get_tag(index)) == Some(self.key.compute_tag(slice, block, bytes))
     }
 }
 
@@ -93,12 +104,17 @@ mod tests {
         assert_eq!(SliceChecksum::from_block(0, &offered), SliceChecksum::from_block(0, &changed));
 
         let tag = TagKey::new(&[7; 16]).compute_tag(SliceIndex(0), 0, &offered);
-        let tags = BlockTags::new(&[7; 16], vec![vec![tag; 2]; 2]);
+        let build_tags = |secret| {
+            let mut tags = TagList::default();
+            tags.append_tags(&[tag; 4]).unwrap();
+            BlockTags::new(secret, tags, [2, 2].into_iter())
+        };
+        let tags = build_tags(&[7; 16]);
         assert!(tags.is_offered_block(SliceIndex(0), 0, &offered));
         assert!(!tags.is_offered_block(SliceIndex(0), 0, &changed));
         for (slice, block) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
             assert!(!tags.is_offered_block(SliceIndex(slice), block, &offered));
         }
-        assert!(!BlockTags::new(&[8; 16], vec![vec![tag]]).is_offered_block(SliceIndex(0), 0, &offered));
+        assert!(!build_tags(&[8; 16]).is_offered_block(SliceIndex(0), 0, &offered));
     }
 }

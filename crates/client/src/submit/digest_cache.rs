@@ -10,7 +10,7 @@ use shardfold_core::digest::Digest;
 use super::prepare::UpdateScan;
 use crate::cache_file::CacheFile;
 
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 
 #[derive(Serialize, Deserialize)]
 struct Entry<Scan> {
@@ -63,15 +63,18 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("shardfold/site.json");
         let cache = DigestCache { file: CacheFile { path: path.clone() }, key: Digest([1; 32]) };
-        assert_eq!(cache.load_scan(), None);
+        assert!(cache.load_scan().is_none());
         let digests = SliceDigests { checksum: Digest([7; 32]), content_hash: Digest([8; 32]) };
         let statistics = PartialStatistics { sum_of_squares: 2.5, max_magnitude: 0.1 };
-        let scan = UpdateScan { secret: [9; 16], scans: vec![SliceScan { digests, statistics, tags: vec![u64::MAX] }] };
+        let mut scan =
+            UpdateScan { secret: [9; 16], scans: vec![SliceScan { digests, statistics }], tags: Default::default() };
+        scan.tags.append_tags(&[u64::MAX]).unwrap();
         cache.store_scan(&scan);
-        assert_eq!(cache.load_scan(), Some(scan));
+        let loaded = cache.load_scan().unwrap();
+        assert_eq!((loaded.secret, loaded.scans, loaded.tags.get_tag(0)), (scan.secret, scan.scans, Some(u64::MAX)));
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
-        assert_eq!(DigestCache { file: CacheFile { path: path.clone() }, key: Digest([2; 32]) }.load_scan(), None);
+        assert!(DigestCache { file: CacheFile { path: path.clone() }, key: Digest([2; 32]) }.load_scan().is_none());
         std::fs::File::options().write(true).open(path).unwrap().set_len(100).unwrap();
-        assert_eq!(cache.load_scan(), None);
+        assert!(cache.load_scan().is_none());
     }
 }

@@ -16,6 +16,7 @@ mod prefetch;
 mod prepare;
 mod publish;
 mod session;
+mod tag_list;
 mod training_check;
 
 use std::num::NonZeroU32;

@@ -14,9 +14,10 @@ use shardfold_core::statistics::PartialStatistics;
 use shardfold_core::update_kind::UpdateDtype;
 
 use super::base_comparison::BaseComparison;
-use super::block_tags::{BlockTags, TagKey, TagSecret};
+use super::block_tags::{BlockTags, TagKey, TagSecret, locate_slice_tags};
 use super::digest_cache::DigestCache;
 use super::prefetch::{MAX_WINDOW_BYTES, PrefetchWindow};
+use super::tag_list::TagList;
 use crate::block_buffer::BlockBuffer;
 use crate::client::Client;
 use crate::narrowed_source::apply_narrowing;
@@ -27,6 +28,8 @@ use crate::source::RangeSource;
 
 /// One thread reads about this many consecutive bytes at a time, so that it can prefetch them.
 const BATCH_BYTES: usize = 32 << 20;
+/// The digests of this many blocks, 28 MiB with their tags, wait in memory until they are chained in order.
+const MAX_PENDING_BLOCK_COUNT: usize = 512 << 10;
 /// A smaller update is read again in a few seconds, even from a slow disk.
 const MIN_CACHED_UPDATE_BYTES: u64 = 1 << 30;
 
@@ -54,15 +57,14 @@ pub(super) struct ScanOptions {
 pub(crate) struct SliceScan {
     pub digests: SliceDigests,
     pub statistics: PartialStatistics,
-    /// One for each block, if the scan had a key.
-    pub tags: Vec<u64>,
 }
 
 /// What reading a whole update yields.
-#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(super) struct UpdateScan {
     pub secret: TagSecret,
     pub scans: Vec<SliceScan>,
+    pub tags: TagList,
 }
 
 pub(crate) fn build_digest_tree(scans: &[SliceScan]) -> DigestTree {
@@ -93,7 +95,7 @@ impl PreparedUpdate {
         source: Arc<dyn RangeSource>,
         geometry: Arc<Geometry>,
         layout_id: Digest,
-        UpdateScan { secret, scans }: UpdateScan,
+        UpdateScan { secret, scans, tags }: UpdateScan,
         weight: u64,
     ) -> Self {
         let tree = Arc::new(build_digest_tree(&scans));
@@ -105,7 +107,8 @@ impl PreparedUpdate {
         let offer = Offer { weight, digest, statistics, update_dtype, has_content_proof: true, ..Offer::default() };
         #[cfg(feature = "failpoints")]
         let offer = Offer { has_content_proof: fail::eval("client-omit-content-proof", |_| ()).is_none(), ..offer };
-        let tags = Arc::new(BlockTags::new(&secret, scans.into_iter().map(|scan| scan.tags).collect()));
+        let block_counts = geometry.iterate_slices().map(|slice| geometry.get_block_count(slice));
+        let tags = Arc::new(BlockTags::new(&secret, tags, block_counts));
         Self { source, geometry, tree, tags, layout_id, offer }
     }
 }
@@ -161,8 +164,9 @@ impl Client {
         let cache = find_cache(self.profile_id, &*source, &geometry, weight);
         let slices = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice)).collect();
         let secret: TagSecret = self.share_first_value(rand::random()).await?;
-        let key = Some(TagKey::new(&secret));
-        let scan = scan_update(source.clone(), geometry.clone(), slices, weight, key, comparison).await?;
+        let mut tags = TagList::default();
+        let tagging = Some((TagKey::new(&secret), &mut tags));
+        let scan = scan_update(source.clone(), geometry.clone(), slices, weight, tagging, comparison).await?;
         source.check_unchanged()?;
         let verified_source = source.clone();
         run_blocking(move || verified_source.verify_checksums()).await?;
@@ -173,19 +177,35 @@ impl Client {
                 return Err(describe_invalid_lane(&layout, &geometry, &*source, lane, weight)?);
             }
         };
-        let scan = UpdateScan { secret, scans };
+        let scan = UpdateScan { secret, scans, tags: self.gather_tags(&geometry, tags).await? };
         cache.inspect(|cache| cache.store_scan(&scan));
         Ok(PreparedUpdate::new(source, geometry, layout_id, scan, weight))
     }
+
+    /// Takes the tags of this rank's slices, and returns those of all slices.
+    async fn gather_tags(&self, geometry: &Geometry, own_tags: TagList) -> Result<TagList> {
+        if self.ranks.is_none() {
+            return Ok(own_tags);
+        }
+        let own_slices = geometry.iterate_slices().filter(|&slice| self.is_own_slice(slice));
+        let ranges = locate_slice_tags(own_slices.map(|slice| geometry.get_block_count(slice)));
+        let by_slice = ranges.into_iter().map(|indexes| own_tags.read_tags(indexes)).collect::<Result<_>>()?;
+        let mut tags = TagList::default();
+        self.gather_slice_values(by_slice)
+            .await?
+            .into_iter()
+            .try_for_each(|slice_tags| tags.append_tags(&slice_tags))?;
+        Ok(tags)
+    }
 }
 
-/// Returns the digests, statistics and tags of `slices`, or the first invalid lane.
+/// Returns the digests and statistics of `slices`, or the first invalid lane. The list in `tagging` gets their tags.
 pub(crate) async fn scan_update(
     source: Arc<dyn RangeSource>,
     geometry: Arc<Geometry>,
     slices: Vec<SliceIndex>,
     weight: u64,
-    key: Option<TagKey>,
+    tagging: Option<(TagKey, &mut TagList)>,
     comparison: Option<Arc<BaseComparison>>,
 ) -> Result<std::result::Result<Vec<SliceScan>, InvalidLane>> {
     let blocks_per_batch = BATCH_BYTES / geometry.get_max_block_bytes();
@@ -197,8 +217,8 @@ pub(crate) async fn scan_update(
     }
     let mut digests = vec![InputDigests::default(); geometry.slice_count as usize];
     let mut statistics = vec![PartialStatistics::default(); digests.len()];
-    let mut tags = vec![Vec::new(); digests.len()];
-    let results = map_parallel(batches, move |(slice, blocks), _| {
+    let (key, mut tags) = tagging.unzip();
+    let scan_batch = Arc::new(move |(slice, blocks): &(SliceIndex, Range<u32>)| -> Result<_> {
         let (mut digests, mut statistics) = (Vec::with_capacity(blocks.len()), PartialStatistics::default());
         let mut tags = Vec::with_capacity(blocks.len());
         let (mut window, end) =
@@ -223,21 +243,21 @@ pub(crate) async fn scan_update(
         }
         Ok(Ok((slice.0 as usize, digests, statistics, tags)))
     });
-    for result in results.await? {
-        match result {
-            Ok((index, blocks, batch_statistics, batch_tags)) => {
-                tags[index].extend(batch_tags);
-                blocks.into_iter().for_each(|block| digests[index].append_block(block));
-                statistics[index] = statistics[index].merge_statistics(batch_statistics);
+    for window in batches.chunks(MAX_PENDING_BLOCK_COUNT.div_ceil(blocks_per_batch)) {
+        let scan_batch = scan_batch.clone();
+        for result in map_parallel(window.to_vec(), move |batch, _| scan_batch(batch)).await? {
+            match result {
+                Ok((index, blocks, batch_statistics, batch_tags)) => {
+                    tags.as_mut().map_or(Ok(()), |tags| tags.append_tags(&batch_tags))?;
+                    blocks.into_iter().for_each(|block| digests[index].append_block(block));
+                    statistics[index] = statistics[index].merge_statistics(batch_statistics);
+                }
+                Err(lane) => return Ok(Err(lane)),
             }
-            Err(lane) => return Ok(Err(lane)),
         }
     }
-    let mut finish_scan = |index: usize| SliceScan {
-        digests: digests[index].finish_slice(),
-        statistics: statistics[index],
-        tags: std::mem::take(&mut tags[index]),
-    };
+    let finish_scan =
+        |index: usize| SliceScan { digests: digests[index].finish_slice(), statistics: statistics[index] };
     Ok(Ok(slices.iter().map(|slice| finish_scan(slice.0 as usize)).collect()))
 }
 
