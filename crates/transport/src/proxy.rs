@@ -120,7 +120,7 @@ mod tests {
     #[tokio::test]
     async fn skip_interim_responses() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let matcher = Matcher::builder().https(format!("http://{}", listener.local_addr().unwrap())).build();
+        let matcher = Matcher::builder().https(format!("http://{}", listener.local_addr().unwrap())).build_lossy();
         let proxy = Proxy(matcher.intercept(&"https://node.invalid".parse().unwrap()).unwrap());
         let answering = async {
             let (mut socket, _) = listener.accept().await.unwrap();
