@@ -12,9 +12,10 @@
 |---|---|---|
 | An update, with and without its residual | Before each call of `submit` | It is discarded, and the site trains again |
 | The residual | Before its sum | It is discarded |
-| The base and the pending deltas | On the thread of the saves after a load, and again at `submit` if the delta is computed from them | `submit` or `load_result` raises |
+| The base, its changed frozen tensors, and the pending deltas | On the thread of the saves after a load, and again at `submit` if the delta is computed from them | `submit` or `load_result` raises |
 
-**Cost.** Three to six more reads of the shard in each round, mostly from the page cache. Training pauses for one of them, unless the start is staged in memory. They were not timed.
+**Cost.** Three to six more reads of the shard in each round, mostly from the page cache. Training pauses for one of them, unless the start is staged in memory. With 200 MB and no staleness, `submit` took 55, 66 and 77 ms, against 44, 51 and 53 ms in 0.7.0.
+Those are alternating runs of `measure_site_cost.py` on 4 cores of a busy machine, and only 0.7.0 was a release build.
 Damage between that check and the digest of `submit` still passes.
 
 **Tests.** The four tests of damage in python/tests/test_site_loop_faults.py.

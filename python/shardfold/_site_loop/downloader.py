@@ -110,7 +110,7 @@ class Downloader:
         client, group = self._worker.client, self._worker.group
         with client._start_collective(shards, group) as collective:
             result = client._find_common_result(collective, round, after, None)
-        if self._last_round is not None and result.round > self._last_round:
+        if round is None and self._last_round is not None and result.round > self._last_round:
             # The loop needs no such round, and its model can be another. A restore can remove it again.
             self._worker.cancellation.wait(MAX_RETRY_DELAY_SECONDS)
             raise TimeoutError

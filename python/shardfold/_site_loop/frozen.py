@@ -1,7 +1,7 @@
 """Keeps the model's frozen tensors equal to the cluster's, with copies only of those that change."""
 
 from shardfold import _native
-from shardfold._site_loop.buffers import BufferPool
+from shardfold._site_loop.buffers import BufferPool, Buffers
 from shardfold._site_loop.model import LocalModel, describe_view
 from shardfold._site_loop.passes import Job
 from shardfold._tensors import TensorView
@@ -12,7 +12,7 @@ class FrozenTensors:
 
     def __init__(self, pool: BufferPool) -> None:
         self._pool = pool
-        self.buffers: dict[str, TensorView] = {}
+        self.buffers: Buffers = BufferPool().allocate_buffers([], {})
         """The cluster's values of the tensors that have been seen to change."""
         self._checksums: dict[str, int] = {}
         self._changed_names: set[str] = set()
@@ -22,9 +22,8 @@ class FrozenTensors:
         # A view of the download would keep all frozen tensors allocated.
         specs = [describe_view(name, values[name]) for name in values.keys() & self._changed_names]
         self.buffers = self._pool.allocate_buffers(specs, {}, is_reusable=False)
-        _native.run_pass(
-            [Job([view], [values[name]], view.dtype) for name, view in self.buffers.items()], False
-        )
+        jobs = [Job([view], [values[name]], view.dtype) for name, view in self.buffers.items()]
+        _, self.buffers.checksum = _native.run_pass(jobs, True)
         self._checksums = model.compute_expected_checksums(values.keys() - self._changed_names, values)
 
     def detect_changes(self, model: LocalModel) -> bool:

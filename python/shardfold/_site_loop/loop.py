@@ -350,7 +350,8 @@ class SiteLoop:
                 self._builder.end_iteration()
                 directory = self._store.directory if self._store else None
                 self._worker.run_on_all_ranks(
-                    "the check of the base", partial(check_buffers, [base.buffers], directory)
+                    "the check of the base",
+                    partial(check_buffers, [base.buffers, self._frozen.buffers], directory),
                 )
                 return round
 
@@ -838,7 +839,7 @@ class SiteLoop:
                 self._builder.start_iteration(
                     base.tensors,
                     partial(self._list_deltas, parents),
-                    lambda: [base.buffers, *(parent.tensors for parent in parents)],
+                    lambda: [base.buffers, self._frozen.buffers, *(parent.tensors for parent in parents)],
                 )
                 return base
             logger.warning("Training changed frozen tensors; downloading them again, and keeping a copy")
