@@ -14,8 +14,10 @@ Release 0.7.0 did that for each engine that the garbage collector listed, with o
 | Take the optimizers from `_zero_optimizer`, and call `update_lp_params` | Not built. DeepSpeed 0.20 sets that link only on a rank that has a part of the parameter, and `BF16_Optimizer` never does |
 | Copy each parameter by its own links, in the order of the names | Chosen. Every rank has the same names, whichever parts it owns. The direction is a property of the tensor, so a model can mix them |
 
-Only ZeRO 1 and 2 with loaded masters need a collective call: `get_full_hp_param`, one float32 all-reduce for each parameter and round, where 0.7.0 had an all-gather in 16 bits.
-That is about four times the bytes, once in a round, and was not timed. The gain is that a parameter that the cluster does not have keeps the precision of its masters.
+Only ZeRO 1 and 2 with loaded masters need a collective call: one all-reduce for each parameter and round, where 0.7.0 had an all-gather.
+That is about twice the bytes, once in a round, and was not timed. The gain is that a parameter that the cluster does not have keeps the precision of its masters.
+
+The links of stages 1 and 2 only lead to a group's flat partition. The range in it [comes from the parameter's memory](bugs/N950-round-robin-gradients.md).
 
 A state dict and stage 0 without `BF16_Optimizer` have no links. For those the loop still searches for engines, but makes only local calls on them, so their order does not matter.
 

@@ -12,6 +12,7 @@
   a machine that returns with its replica could otherwise offer the update again. If a part is missing, the loop warns.
 - A delta with another sharding is now also part of the next iteration's start, from which it was left out.
 - After `weight_limit`, an update with a checkpoint stays. A restart offers it with the limit, which it reads from the refusal.
+  Under staleness, the first fix left one round in several such updates, and all but the first ended in `conflict`. An independent test of it, by a model, found that. A refused update now forgets its round.
 
 **Rejected.** Keeping the previous checkpoint until the outcome is known needs up to `max_staleness` + 2 of them, and a restart would have to ask the cluster before `find_checkpoint` returns.
 A check of the weight before the checkpoint misses a limit that the operator lowers meanwhile.

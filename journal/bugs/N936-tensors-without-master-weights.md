@@ -7,6 +7,7 @@
 **Cause.** Only master weights are as wide as the cluster's tensors.
 
 **Fix.** Beside master weights, the loop rounds buffers and parameters without gradients as it loads them. It submits their change, or the base plus that, so the cluster's values keep their precision.
+The first fix missed tensors with `--copy`, which the site then rounded for everyone. An independent test of that fix, by a model, found it.
 
 **Cost.** None.
 

@@ -144,6 +144,7 @@ def build_site_model(case, seed):
     if case.is_deepspeed:
         options = {"offload_optimizer": {"device": "cpu"}} if "offload" in case.engine else {}
         options |= {"param_persistence_threshold": 100} if "zero3" in case.engine else {}
+        options |= {"round_robin_gradients": True} if case.engine == "zero2-offload" else {}
         precision = "float32" if case.kind == "float32" else "bfloat16"
         patterns = ["norm"] if case.kind == "mixed" and "zero3" in case.engine else []
         model = create_engine(model, int(case.engine[4]), precision, patterns, **options)
@@ -390,13 +391,15 @@ class ParallelLayers(torch.nn.Sequential):
         return torch.cat([layer(inputs) for layer in self], 1)
 
 
-def check_rounds(operator, client, model, module, train_module, freeze=()):
+def check_rounds(operator, client, model, module, train_module, freeze=(), copy=()):
     """Each load must reach the module, and each result must be one exact step from the float32 base."""
     with ExitStack() as cleanup:
         for seed in (1, 2, 3):
             expected = build_networks(seed).state_dict()
             if distributed.get_rank() == 0:
-                base = operator.publish(expected, new_layout=True, freeze=freeze, progress=False)["round"]
+                base = operator.publish(expected, new_layout=True, freeze=freeze, copy=copy, progress=False)[
+                    "round"
+                ]
                 operator.open_round([1], base=base, min_sites=1, optimizer="none", updates="weights")
             distributed.barrier()
             round = operator.list_rounds()[-1]["round"]
@@ -447,8 +450,9 @@ def train_with_unusual_engines(operator, client):
     )
     module = ParallelLayers(*build_networks(0))
     module[1].bias.requires_grad = False
-    engines = [create_engine(module, 2)]
-    check_rounds(operator, client, module, module, lambda: run_engine_step(engines[0]))
+    engines = [create_engine(module, 2, round_robin_gradients=True)]
+    for copy in ((), "1.bias"):
+        check_rounds(operator, client, module, module, lambda: run_engine_step(engines[0]), copy=copy)
     check_refusal(operator, client, module, add_noise, "'1.weight' differs from DeepSpeed's master weights")
 
 

@@ -163,6 +163,21 @@ def test_residual_above_the_limit_is_discarded(cluster, operator, base, tmp_path
     np.testing.assert_allclose(fetch_values(operator, second), fetch_values(operator, first) + 1, atol=1e-4)
 
 
+def test_residual_above_the_ratio_excludes_the_site_once(cluster, operator, base, request):
+    def run_round(base, delta):
+        round = operator.open_round([1, 2], base=base, update_dtype="mxfp4", **OPTIONS)["round"]
+        run_iteration(loop, delta)
+        cluster.connect_site(2).submit(build_values(round), round, base=base, updates="deltas")
+        return loop.load_result()
+
+    with open_loop(cluster) as loop:
+        first = run_round(base, 50 * build_values(1))
+        operator.set_max_norm_ratio(3)
+        request.addfinalizer(lambda: operator.set_max_norm_ratio(100))
+        third = run_round(run_round(first, 1), 1)
+    assert [receipt["round"] for receipt in loop.receipts] == [first, third]
+
+
 def test_search_for_the_residual_looks_up_missed_rounds_at_once(cluster, operator, base):
     def find_with_others(client, round):
         if round != latest:

@@ -2,6 +2,7 @@
 
 import logging
 import shutil
+from concurrent.futures import wait
 from contextlib import suppress
 
 import numpy as np
@@ -127,6 +128,27 @@ def test_update_above_the_weight_limit_stays_with_its_checkpoint(
     assert run_site(load_result, 1, None) == [round]
     assert operator.get_round(round)["offers"][0]["weight"] == 20
     assert operator.fetch_state_dict(round)[1]["weight"].equal(CHANGE)
+
+
+def test_each_stale_update_outlasts_the_weight_limit(cluster, operator, base, run_site, tmp_path, request):
+    operator.set_max_weight(1, 20)
+    request.addfinalizer(lambda: operator.set_max_weight(1, None))
+    options, model = {**OPTIONS, "max_staleness": 2}, {"weight": torch.zeros(5, 7)}
+    operator.abort_round(operator.open_round([1], base=base, **options)["round"])
+    with (
+        pytest.raises(shardfold.RefusedError, match="weight_limit"),
+        shardfold.SiteLoop(cluster.connect_site(1), model, state_directory=tmp_path / "state") as loop,
+    ):
+        for factor in (1, 2):
+            next(iter(loop))
+            model["weight"] += factor * CHANGE
+            loop.submit(21, save_checkpoint=lambda path: None)
+        operator.open_round([1], base=base, **options)
+        wait([future for _, future in loop._uploads])
+    operator.set_schedule(0.01, [1], base="latest", **options)
+    request.addfinalizer(operator.clear_schedule)
+    assert len(run_site(load_result, 1, None)) == 2
+    assert operator.fetch_state_dict()[1]["weight"].equal(3 * CHANGE)
 
 
 def test_restart_loads_frozen_tensors_that_a_checkpoint_can_have_replaced(cluster, operator, tmp_path):

@@ -4,12 +4,20 @@ Each parameter leads to its own master weights, so the only collective calls fol
 journal/deepspeed-masters.md has the alternatives.
 """
 
+import sys
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any
 from weakref import ref
 
 from shardfold._site_loop.training import find_modules, get_address
-from shardfold._site_loop.zero import find_master, has_master, is_partitioned, is_swapped, locate_partition
+from shardfold._site_loop.zero import (
+    find_master,
+    has_master,
+    is_partitioned,
+    is_swapped,
+    locate_partition,
+    record_partitions,
+)
 from shardfold._tensors import convert_dtype, convert_model_errors, is_instance
 from shardfold._ties import index_specs
 from shardfold.errors import build_argument_error
@@ -56,6 +64,14 @@ def pair_values(parameter: Any) -> tuple[Any, Any] | None:
     return values.detach(), parameter.detach().view(-1)[start : start + len(values)]
 
 
+def gather_masters(parameter: Any) -> None:
+    """Rounds the master weights of all ranks into a parameter of stage 1 or 2."""
+    parameter.detach().zero_()
+    if pair := pair_values(parameter):
+        pair[1].copy_(pair[0])
+    sys.modules["torch.distributed"].all_reduce(parameter.detach(), group=parameter._dp_group)
+
+
 def find_different_name(parameters: Mapping[str, Any]) -> str | None:
     """Returns a parameter whose values on this rank are not its rounded master weights."""
     for name, parameter in parameters.items():
@@ -100,7 +116,7 @@ class MasterWeights:
         with convert_model_errors("refresh DeepSpeed's master weights", "pass the engine as the model"):
             for name, parameter in parameters.items():
                 if name in self.names and not is_partitioned(parameter):
-                    parameter.detach().copy_(parameter.get_full_hp_param())
+                    gather_masters(parameter)
                 elif pair := pair_values(parameter):
                     source, target = pair if name in self.names else reversed(pair)
                     target.copy_(source)
@@ -132,6 +148,7 @@ class MasterWeights:
         addresses = set(map(get_address, tensors)) - {None}
         for engine in find_engines(model) if addresses else ():
             parameters = list(engine.parameters())
+            record_partitions(parameters)
             loaded = [
                 item for item in parameters if get_address(getattr(item, "ds_tensor", item)) in addresses
             ]

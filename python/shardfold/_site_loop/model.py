@@ -307,16 +307,11 @@ class LocalModel:
         for stored_name, target in update.items():
             name = self._local_names[stored_name][0]
             trained = work.view_source(name, self._shards[name])
-            is_averaged = self._get_spec(stored_name)["is_averaged"]
-            if (
-                not is_delta
-                and is_averaged
-                and name in self._rounded_names
-                and self._is_narrower(stored_name)
-            ):
+            is_change = is_delta and self._get_spec(stored_name)["is_averaged"]
+            if not is_change and name in self._rounded_names and self._is_narrower(stored_name):
                 job = build_sum_job(stored_name, base, [], [target], target.dtype, trained)
                 sums.jobs.append(build_sum_job(stored_name, base, [update], [target], target.dtype))
-            elif not (is_delta and is_averaged):
+            elif not is_change:
                 job = Job([target], [trained], target.dtype)
             elif stored_name in start and start[stored_name].dtype == trained.dtype:
                 job = Job([target], [start[stored_name]], target.dtype, trained)

@@ -1,12 +1,13 @@
 """Lists the tensors of `model`, which can wrap the module or the adapter that the cluster stores."""
 
+import sys
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import AbstractContextManager, contextmanager
 from typing import TYPE_CHECKING, Any
 
 from shardfold._sharding import Shards, find_group, is_distributed, select_shards
 from shardfold._site_loop.experts import NAMINGS, SeparateExperts, has_stacked_experts
-from shardfold._site_loop.zero import list_module_tensors, select_partitions
+from shardfold._site_loop.zero import list_module_tensors, record_partitions, select_partitions
 from shardfold._tensors import convert_model_errors, is_instance, name_tensors
 from shardfold.errors import build_argument_error
 
@@ -123,7 +124,9 @@ def list_source_tensors(source: Any) -> Mapping[str, Any]:
     with convert_listing_errors():
         if hasattr(source, "state_dict"):
             return name_tensors(list_module_tensors(source))
-        return name_tensors(source() if callable(source) else source)
+        tensors = name_tensors(source() if callable(source) else source)
+        record_partitions(tensors.values() if "deepspeed" in sys.modules else ())
+        return tensors
 
 
 def list_model_tensors(source: Any, master_names: Collection[str] = ()) -> Mapping[str, Any]:

@@ -64,6 +64,7 @@ class Uploader:
         self._on_change = on_change
         # The site cannot offer to this round or an earlier one.
         self._used_round = 0
+        self._committed_round: int | None = None
         self._diverged_serials: set[int] = set()
         self._headers: dict[int, UpdateHeader] = {}
         self._saves = saves
@@ -169,7 +170,9 @@ class Uploader:
                 logger.warning("Discarding saved update %d: %s", update.header.serial, error)
                 return None
             except ShardfoldError as error:
-                if error.code == "weight_limit" and update.header.checkpoint_number:
+                if error.code == "weight_limit" and update.header.checkpoint_number and store:
+                    update.header.round = None
+                    store.save_header(update.header)
                     error.add_note(
                         "After this weight_limit, restart with a lower weight=. The update stays with its "
                         "checkpoint, and is then offered with the highest weight that the site may have."
@@ -182,6 +185,7 @@ class Uploader:
                 raise
             self._delete_update(update.header)
             if receipt:
+                self._committed_round = receipt["round"]
                 self._feedback.delete_earlier_files(receipt["round"])
             return receipt
 
@@ -214,15 +218,18 @@ class Uploader:
             pass
         return False
 
-    def _is_residual_above_limit(self, update: PendingUpdate, round: int) -> bool:
-        """Returns whether `round` has refused an offer that it would accept without the residual."""
+    def _discard_residual(self, update: PendingUpdate, round: int, cause: str) -> bool:
+        """Discards it if it can be why `round` has left the update out. Returns whether to offer again.
+
+        A drop by the round's median does not tell whether the delta alone would pass.
+        """
         worker = self._worker
-        return (
-            self._feedback.has_added_residual
-            and worker.run_on_first_rank(
-                "the refusal", lambda: is_awaiting_offer(worker.client.get_round(round))
-            )
-            and not self._exceeds_limit(update)
+        if not self._feedback.has_added_residual or self._exceeds_limit(update):
+            return False
+        logger.warning("Discarding the residual, with which the update is above a limit: %s", cause)
+        self._feedback.discard_residual(round)
+        return worker.run_on_first_rank(
+            "the refusal", lambda: is_awaiting_offer(worker.client.get_round(round))
         )
 
     def _delete_update(self, header: UpdateHeader) -> None:
@@ -259,6 +266,9 @@ class Uploader:
         self, update: PendingUpdate, reference: Shards | None, is_saved: bool
     ) -> Receipt | None:
         worker, store, header = self._worker, self._store, update.header
+        # After a refusal that a site can repeat, several saved updates can have one round.
+        if header.round and header.round == self._committed_round:
+            header.round = None
         while True:
             if header.round is None and self.has_diverged(header):
                 self._diverged_serials.add(header.serial)
@@ -288,11 +298,7 @@ class Uploader:
                     )
                     header.weight = max_weight
                     continue
-                if error.code == "value_limit" and self._is_residual_above_limit(update, selection):
-                    logger.warning(
-                        "Discarding the residual, with which the update is above a limit: %s", cause
-                    )
-                    self._feedback.discard_residual(selection)
+                if error.code == "value_limit" and self._discard_residual(update, selection, cause):
                     continue
                 if error.code == "value_limit":
                     self._record_divergence(header.serial)

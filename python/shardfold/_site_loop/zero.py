@@ -5,12 +5,16 @@ Each is a range of the flattened tensor.
 
 import math
 import sys
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
+from weakref import WeakKeyDictionary, ref
 
 from shardfold._sharding import Part, Shards
 from shardfold._tensors import is_instance
 from shardfold.errors import build_argument_error
+
+# For the storage of each flat parameter group of stages 1 and 2, this rank's partition of its master weights.
+_partitions: "WeakKeyDictionary[Any, ref[Any]]" = WeakKeyDictionary()
 
 
 def is_partitioned(tensor: Any) -> bool:
@@ -25,6 +29,7 @@ def list_module_tensors(module: Any) -> Any:
     """Returns `module.state_dict()`, with the parameters themselves if those lead to partitions."""
     has_parameters = "deepspeed" in sys.modules and is_instance(module, "torch.nn", "Module")
     if has_parameters and any(map(is_managed, module.parameters())):
+        record_partitions(module.parameters(), is_complete=True)
         return module.state_dict(keep_vars=True)
     return module.state_dict()
 
@@ -71,10 +76,36 @@ def find_master(parameter: Any) -> tuple[Any, int] | None:
         )
     if (optimizer := getattr(parameter, "_z3_optimizer", None)) and has_master(parameter):
         return optimizer._get_fp32_opt_state_partition(parameter, True)[0], locate_partition(parameter)
-    fragment = getattr(parameter, "_hp_mapping", None)
-    if fragment is None or fragment.hp_fragment is None:
+    return find_flat_master(parameter) if hasattr(parameter, "_hp_mapping") else None
+
+
+def record_partitions(tensors: Iterable[Any], is_complete: bool = False) -> None:
+    """A linked parameter leads to its group's partition. With `is_complete`, a group without one has none."""
+    parameters = [tensor for tensor in tensors if hasattr(tensor, "_hp_mapping")]
+    for parameter in parameters if is_complete else ():
+        _partitions.pop(parameter.untyped_storage(), None)
+    for parameter in parameters:
+        if (fragment := getattr(parameter._hp_mapping, "hp_fragment", None)) is not None:
+            _partitions[parameter.untyped_storage()] = ref(fragment._base)
+
+
+def find_flat_master(parameter: Any) -> tuple[Any, int] | None:
+    """Uses the parameter's offset in its group, because `round_robin_gradients` makes the links wrong."""
+    record_partitions([parameter])
+    storage, distributed = parameter.untyped_storage(), sys.modules["torch.distributed"]
+    if (reference := _partitions.get(storage)) is None or (partition := reference()) is None:
         return None
-    return fragment.hp_fragment, fragment.lp_fragment_address.start
+    if (
+        storage.nbytes()
+        != len(partition) * distributed.get_world_size(parameter._dp_group) * parameter.itemsize
+    ):
+        raise build_argument_error(
+            f"a parameter of shape {list(parameter.shape)} is not in DeepSpeed's flat buffer, so its master "
+            "weights are unknown; do not convert or replace parameters after deepspeed.initialize"
+        )
+    offset = parameter.storage_offset() - distributed.get_rank(parameter._dp_group) * len(partition)
+    start, end = max(offset, 0), min(offset + parameter.numel(), len(partition))
+    return (partition[start:end], start - offset) if start < end else None
 
 
 def has_master(parameter: Any) -> bool:
