@@ -5,6 +5,7 @@ import pytest
 from safetensors.numpy import save_file
 
 from tests.support.command import EXIT_ABORTED, EXIT_REFUSED, EXIT_USAGE, wait_until
+from tests.support.monitor import fetch_page_data
 from tests.support.recovery import recover_after_all_reports, restore_coordinators, save_coordinators
 
 
@@ -131,3 +132,17 @@ def test_round_without_a_base_refuses_an_outdated_one(cluster, workload, tmp_pat
     round_number = cluster.open_round()
     expect_refusal(workload.start_submit(cluster, 1, round_number, base=3), "stale_base")
     workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number, base=1))
+
+
+def test_status_page_names_an_outlier_without_its_values(cluster, workload):
+    scale_updates(workload, 50, [3])
+    round_number = workload.run_round(cluster)
+    [outlier] = cluster.get_status()["outliers"]["sites"]
+    page = wait_until(
+        lambda: fetch_page_data(cluster, cluster.get_leader()),
+        "warning about the outlier",
+        lambda page: f"round {round_number} has outliers: site 3" in str(page["status"]),
+    )
+    assert page["status"]["outliers"] is None
+    for value in (outlier["value"], outlier["median"]):
+        assert f"{value:.2e}".partition("e")[0] + "e" not in str(page["status"]["warnings"])

@@ -55,13 +55,14 @@ def model_directory(tmp_path):
 def test_tutorial_lowers_the_loss_and_ends_with_one_model(tmp_path, model_directory, page):
     for directory in (DOCS_DIRECTORY, EXAMPLES_DIRECTORY):
         (tmp_path / directory.name).symlink_to(directory)
-    cleanup = "trap 'kill $(jobs -p) || true; shardfold local stop cluster' ERR; set -E"
+    prefix = "lora-" if page == "lora.md" else ""
+    cleanup = f"trap 'kill $(jobs -p) || true; shardfold local stop {prefix}cluster' ERR; set -E"
     output = run_script(f"{cleanup}\n{read_blocks(page, 'sh')}", tmp_path, MODEL=str(model_directory))
 
     losses = [float(loss) for loss in re.findall(r"'eval_loss': '?([\d.]+)", output)]
     assert len(losses) == 4 and losses == sorted(set(losses), reverse=True), output
     [result], *outputs = (
-        list(tmp_path.glob(f"{name}/*.safetensors")) for name in ("result", "output-1", "output-2")
+        list(tmp_path.glob(f"{prefix}{name}/*.safetensors")) for name in ("result", "output-1", "output-2")
     )
     for [path] in outputs:
         assert_same_tensors(load_file(path), load_file(result))

@@ -9,6 +9,7 @@ use axum::http::{HeaderName, header};
 use axum::routing::get;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{Request, Response};
+use shardfold_core::protocol::view::ClusterStatus;
 use tokio::sync::Mutex;
 
 use super::check_health;
@@ -70,7 +71,8 @@ impl Page {
     /// `status` is null during a change of leader.
     async fn build_json(&self) -> String {
         let status = match self.call_leader(&Request::GetStatus).await {
-            Some(Response::Status(status)) => Some(status),
+            // The page needs no certificate, and the outliers have values of updates.
+            Some(Response::Status(status)) => Some(ClusterStatus { outliers: None, ..*status }),
             _ => None,
         };
         let (raft_node, mut rounds) = (self.service.get_raft_node(), self.rounds.lock().await);

@@ -43,10 +43,11 @@ pub(super) fn find_recent_outliers(state: &ClusterState) -> Option<RoundOutliers
         .find(|outliers| !outliers.sites.is_empty())
 }
 
+/// The status page shows this to anyone, so it has no value of an update.
 pub(super) fn describe_outliers(RoundOutliers { round, sites }: &RoundOutliers) -> Option<String> {
     Some(format!(
-        "round {round} has outliers: {}; if such an update is wrong, use `round abort` or `model rollback`, and refuse \
+        "round {round} has outliers: {}; `round show {round}` has their values. If such an update is wrong, use `round abort` or `model rollback`, and refuse \
          the next with `settings set --max-norm-ratio`, `--max-norm` or `--max-magnitude`",
-        format_list(sites)?
+        format_list(sites.iter().map(|Outlier { site, statistic, .. }| format!("site {site} ({statistic})")))?
     ))
 }
