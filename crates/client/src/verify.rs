@@ -54,34 +54,47 @@ struct SliceReplay {
 impl Client {
     /// Fails with `VerificationFailed` if an update is not the offered one, or the result is not their mean.
     /// The updates of sites that were not accepted are ignored.
-    pub async fn verify(&self, round: RoundId, mut updates: BTreeMap<SiteId, Update>) -> Result<Verification> {
+    pub async fn verify(&self, round: RoundId, updates: BTreeMap<SiteId, Update>) -> Result<Verification> {
         if !self.get_identity().is_operator() {
             return Err(Error::new(ErrorCode::Unauthorized, "verifying a round needs the operator's profile"));
         }
-        let mut download = self.fetch_manifest(round).await?;
-        let client = self.select_model(round);
-        let model = client.get_model().await?;
-        let step = match download.step.clone() {
+        let download = self.fetch_manifest(round).await?;
+        let base = match &download.step {
             Some(step) if step.is_rollback() => {
                 let message =
                     format!("round {round} is a rollback without updates; verify round {}", step.inputs[0].round);
                 return Err(Error::new(ErrorCode::InvalidArgument, message));
             }
             Some(step) if step.optimizer.is_some() => {
-                let download = self.fetch_manifest(step.inputs[0].round).await?;
-                let geometry = Geometry::new(&model.vector, download.kind).round_result(download.rounding.as_ref());
-                Some((
-                    step,
-                    BaseRound {
-                        dialer: self.create_dialer(),
-                        runtime: tokio::runtime::Handle::current(),
-                        download,
-                        geometry,
-                    },
-                ))
+                self.find_result(RoundSelector::Exactly(step.inputs[0].round)).await?
             }
-            _ => None,
+            _ => return Box::pin(self.replay_round(download, None, updates)).await,
         };
+        // The base is read last, after retention could have deleted it.
+        let replaying = Box::pin(self.replay_round(download, Some(base.download.clone()), updates));
+        let outcome = self.run_pinned(&base, replaying).await;
+        self.release_download(base.round, base.reader, None).await;
+        match outcome {
+            Err(error) if error.code.is_transient() && self.get_round(base.round).await?.is_deleted => {
+                Err(Error::new(ErrorCode::Expired, format!("base round {} is deleted", base.round)))
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn replay_round(
+        &self,
+        mut download: Download,
+        base: Option<Download>,
+        mut updates: BTreeMap<SiteId, Update>,
+    ) -> Result<Verification> {
+        let round = download.name.round;
+        let model = self.select_model(round).get_model().await?;
+        let step = download.step.clone().zip(base).map(|(step, download)| {
+            let geometry = Geometry::new(&model.vector, download.kind).round_result(download.rounding.as_ref());
+            let runtime = tokio::runtime::Handle::current();
+            (step, BaseRound { dialer: self.create_dialer(), runtime, download, geometry })
+        });
         download.accepted.sort_by_key(|&(site, _)| site);
         let sites: Vec<_> = download.accepted.iter().map(|&(site, _)| site).collect();
         let missing: Vec<_> = sites.iter().filter(|site| !updates.contains_key(site)).map(SiteId::to_string).collect();
