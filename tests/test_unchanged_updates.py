@@ -205,6 +205,16 @@ def test_deleted_commits_that_the_site_has_seen_are_refused(publish_model, save_
     expect_unchanged(submit_alone(cluster, path), f"round {means[-3]}")
 
 
+def test_model_that_was_deleted_before_the_site_joined_is_refused(publish_model, save_model):
+    cluster = publish_model(build_model(0))
+    for seed in range(3):
+        cluster.run_round({site: save_model(build_model(site + seed)) for site in (2, 3)})
+    cluster.run_command("round", "delete", 1).expect_success()
+    for _ in range(2):
+        expect_unchanged(submit_alone(cluster, save_model(build_model(0))), "round 1")
+    submit_alone(cluster, save_model(build_model(99))).expect_success()
+
+
 def test_site_may_repeat_an_earlier_result_of_its_own(publish_model, save_model):
     cluster = publish_model(build_model(0))
     for seed in (1, 2, 1):

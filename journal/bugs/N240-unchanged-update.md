@@ -18,3 +18,7 @@ A published model's offer outlasts its deletion, but sites may not read it, and 
 of the coordinators, and exits 5 without an offer in one of the holders. It still offers, with a warning, if the result is deleted or withheld: a refusal would then exclude a sound site for good.
 The cost is that a site without digests cannot offer while both holders of such a slice are down, unless it passes `--allow-unchanged`.
 The test is `test_update_is_not_offered_while_its_comparison_cannot_be_downloaded`.
+
+**A commit that was deleted before the site joined.** Its record keeps one digest over all slices, which the view of a deleted round now has. That allows no early end of the comparison, so a site hashes
+its whole update only until one has differed, which is usually once. Hashing every update would find any commit, and was put off: it costs each site a BLAKE3 pass in every round.
+The test is `test_model_that_was_deleted_before_the_site_joined_is_refused`. Older commits that the site has forgotten still pass (tests/known_issues/test_updates.py).

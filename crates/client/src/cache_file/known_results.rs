@@ -32,12 +32,16 @@ pub(crate) struct KnownResult {
     pub value_digests: ValueDigests,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct KnownResults {
     /// They have one layout, and are in the order in which they were last seen.
     pub results: Vec<KnownResult>,
     /// A `submit` has added the commits from before the site's first round.
     pub has_earlier_commits: bool,
+    /// The result digests of those that were deleted by then. Each costs a hash of the whole update, so they are kept only
+    /// until an update differs from them.
+    #[serde(default)]
+    pub deleted_digests: BTreeMap<RoundId, Digest>,
 }
 
 impl KnownResult {

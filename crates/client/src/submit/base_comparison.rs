@@ -1,6 +1,6 @@
 //! Compares an update of weights with its base and with earlier commits, during the pass that prepares it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -23,6 +23,7 @@ use crate::source::RangeSource;
 use crate::widening::truncate_lanes;
 
 /// A result that the update has equaled so far.
+#[derive(Default)]
 struct Candidate {
     round: RoundId,
     version: ResultVersion,
@@ -41,6 +42,9 @@ pub(crate) struct BaseComparison {
     values_hasher: SliceHasher,
     /// The hashing ends with the last one, which in a trained update is usually after its first slices.
     candidates: Mutex<Vec<Candidate>>,
+    /// `KnownResults::deleted_digests`. If there are any, `update_digests` gets every slice's.
+    deleted_digests: BTreeMap<RoundId, Digest>,
+    update_digests: Mutex<Vec<(SliceIndex, Digest)>>,
 }
 
 impl Candidate {
@@ -72,8 +76,10 @@ impl Candidate {
 impl BaseComparison {
     /// Takes the `bytes` of each range of `lanes` of the update once, in any order.
     pub fn add_lanes(&self, slice: SliceIndex, lanes: Range<u64>, bytes: &[u8]) {
-        let is_needed =
-            |kind| self.candidates.lock().iter().any(|candidate| candidate.find_digest(slice, kind).is_some());
+        let is_needed = |kind| {
+            self.is_recorded(kind)
+                || self.candidates.lock().iter().any(|candidate| candidate.find_digest(slice, kind).is_some())
+        };
         let offset = self.bytes_hasher.geometry.get_input_range(lanes.clone()).start;
         let hashers = [(HashKind::UpdateBytes, &self.bytes_hasher), (HashKind::UpdateValues, &self.values_hasher)];
         for (kind, hasher) in hashers.into_iter().filter(|&(kind, _)| is_needed(kind)) {
@@ -91,9 +97,24 @@ impl BaseComparison {
         }
     }
 
+    fn is_recorded(&self, kind: HashKind) -> bool {
+        kind == HashKind::UpdateBytes && !self.deleted_digests.is_empty()
+    }
+
+    /// Returns the deleted rounds whose result has the `update_digests` of all ranks.
+    fn find_deleted_rounds(&self, mut update_digests: Vec<(SliceIndex, Digest)>) -> impl Iterator<Item = RoundId> {
+        update_digests.sort_by_key(|&(slice, _)| slice);
+        let parts: Vec<_> = update_digests.iter().map(|(_, digest)| digest.0.as_slice()).collect();
+        let actual = Digest::hash_parts(&parts);
+        self.deleted_digests.iter().filter(move |(_, digest)| **digest == actual).map(|(&round, _)| round)
+    }
+
     /// `actual` is `None` until the slice is complete.
     fn compare_digest(&self, slice: SliceIndex, kind: HashKind, actual: Option<Digest>) {
         let Some(actual) = actual else { return };
+        if self.is_recorded(kind) {
+            self.update_digests.lock().push((slice, actual));
+        }
         self.candidates.lock().retain_mut(|candidate| {
             let Some((expected, is_conclusive)) = candidate.find_digest(slice, kind) else { return true };
             if actual == expected {
@@ -118,13 +139,15 @@ fn hash_update_values(geometry: &Geometry, source: &dyn RangeSource, slice: Slic
 impl Client {
     /// Prepares the comparison with `base`, or else with the latest commit before the open `round`, and with earlier ones.
     pub(super) async fn start_base_comparison(&self, round: RoundId, base: Option<RoundId>) -> Result<BaseComparison> {
-        let (vector, results) = (self.get_vector().await?, self.list_compared_results(round, base).await?);
+        let (vector, known) = (self.get_vector().await?, self.list_compared_results(round, base).await?);
         let geometry = Geometry::new(&vector, RoundKind::Average);
         let is_checked = |&slice: &SliceIndex| self.is_own_slice(slice) && has_averaged_lanes(&geometry, slice);
         let slices = geometry.iterate_slices().filter(is_checked).collect();
-        let results = results.iter().filter(|result| result.layout_id == vector.layout_id);
+        let results = known.results.iter().filter(|result| result.layout_id == vector.layout_id);
         let rounding = results.clone().filter_map(|result| result.rounding.as_ref()).next_back();
         Ok(BaseComparison {
+            deleted_digests: known.deleted_digests.clone(),
+            update_digests: Mutex::default(),
             base: results.clone().map(|result| result.round).max(),
             candidates: Mutex::new(results.map(|result| Candidate::new(result, &vector, &slices)).collect()),
             bytes_hasher: SliceHasher::new(geometry.clone()),
@@ -140,8 +163,17 @@ impl Client {
         source: &Arc<dyn RangeSource>,
     ) -> Result<Vec<RoundId>> {
         let base = comparison.as_ref().and_then(|comparison| comparison.base);
-        let candidates = comparison.map(|comparison| std::mem::take(&mut *comparison.candidates.lock()));
-        let candidates = candidates.unwrap_or_default();
+        let update_digests = comparison.as_ref().map(|comparison| comparison.update_digests.lock().clone());
+        let update_digests = self.gather_rank_values(update_digests.unwrap_or_default()).await?.concat();
+        let mut candidates = Vec::new();
+        if let Some(comparison) = comparison {
+            let deleted_rounds = comparison.find_deleted_rounds(update_digests);
+            candidates.extend(deleted_rounds.map(|round| Candidate { round, ..Candidate::default() }));
+            if candidates.is_empty() && !comparison.deleted_digests.is_empty() {
+                self.forget_deleted_results().await?;
+            }
+            candidates.append(&mut comparison.candidates.lock());
+        }
         let rounds = self.intersect_rank_rounds(candidates.iter().map(|candidate| candidate.round).collect()).await?;
         if rounds.is_empty() {
             return Ok(rounds);

@@ -15,13 +15,14 @@ const MAX_SEARCHED_COMMIT_COUNT: usize = 4;
 /// A site's first `submit` on a machine also reads the manifests of the earliest published model and of this many commits.
 const EARLIER_COMMIT_COUNT: usize = 2;
 
+fn select_earlier_commits(commits: &[RoundSummary]) -> impl Iterator<Item = &RoundSummary> {
+    let (older, latest) = commits.split_at(commits.len().saturating_sub(EARLIER_COMMIT_COUNT));
+    older.iter().find(|summary| summary.kind.is_publish()).into_iter().chain(latest)
+}
+
 impl Client {
     /// Returns `base`, or else the latest commit before the open `round`, and the earlier results that the site has seen.
-    pub(super) async fn list_compared_results(
-        &self,
-        round: RoundId,
-        base: Option<RoundId>,
-    ) -> Result<Vec<KnownResult>> {
+    pub(super) async fn list_compared_results(&self, round: RoundId, base: Option<RoundId>) -> Result<KnownResults> {
         let download = match base {
             Some(base) => self.find_manifest(base, ResultVersion::Served).await?,
             None => self.find_previous_manifest(round).await?,
@@ -31,9 +32,15 @@ impl Client {
             self.add_versions(&mut known, download).await?;
             self.add_earlier_commits(&mut known, download).await?;
         }
-        let results = known.results.iter().filter(|result| result.round <= base.unwrap_or(round)).cloned().collect();
-        known.store_results(self.profile_id, self.get_rank()).await?;
-        Ok(results)
+        known.clone().store_results(self.profile_id, self.get_rank()).await?;
+        known.results.retain(|result| result.round <= base.unwrap_or(round));
+        Ok(known)
+    }
+
+    pub(super) async fn forget_deleted_results(&self) -> Result<()> {
+        let mut known = KnownResults::load_results(self.profile_id, self.get_rank()).await?;
+        known.deleted_digests.clear();
+        known.store_results(self.profile_id, self.get_rank()).await
     }
 
     /// Adds the `served` result and, if that is rounded, the unrounded one.
@@ -51,9 +58,13 @@ impl Client {
         if std::mem::replace(&mut known.has_earlier_commits, true) || base.name.round == RoundId(1) {
             return Ok(());
         }
-        let commits = self.list_kept_commits(base.name.round).await?;
-        let (older, latest) = commits.split_at(commits.len().saturating_sub(EARLIER_COMMIT_COUNT));
-        for summary in older.iter().find(|summary| summary.kind.is_publish()).into_iter().chain(latest) {
+        let mut commits = self.list_commits(base.name.round).await?;
+        for summary in select_earlier_commits(&commits).filter(|summary| summary.is_deleted) {
+            let digest = self.get_round(summary.round).await?.deleted_digest;
+            known.deleted_digests.extend(digest.map(|digest| (summary.round, digest)));
+        }
+        commits.retain(|summary| !summary.is_deleted);
+        for summary in select_earlier_commits(&commits) {
             if let Some(download) = self.find_manifest(summary.round, ResultVersion::Served).await?
                 && download.layout_id == base.layout_id
             {
@@ -76,10 +87,10 @@ impl Client {
         expect_response!(response, Response::Rounds(summaries) => summaries)
     }
 
-    /// Returns the commits before `round` that are not deleted, in ascending order.
-    async fn list_kept_commits(&self, round: RoundId) -> Result<Vec<RoundSummary>> {
+    /// Returns the commits before `round`, in ascending order.
+    async fn list_commits(&self, round: RoundId) -> Result<Vec<RoundSummary>> {
         let mut summaries = self.list_rounds_before(round).await?;
-        summaries.retain(|summary| summary.state == RoundState::Committed && !summary.is_deleted);
+        summaries.retain(|summary| summary.state == RoundState::Committed);
         Ok(summaries)
     }
 
@@ -90,7 +101,8 @@ impl Client {
         if let Some(download) = self.find_manifest(previous, ResultVersion::Served).await? {
             return Ok(Some(download));
         }
-        for summary in self.list_kept_commits(previous).await?.iter().rev().take(MAX_SEARCHED_COMMIT_COUNT) {
+        let commits = self.list_commits(previous).await?;
+        for summary in commits.iter().rev().filter(|summary| !summary.is_deleted).take(MAX_SEARCHED_COMMIT_COUNT) {
             if let Some(download) = self.find_manifest(summary.round, ResultVersion::Served).await? {
                 return Ok(Some(download));
             }

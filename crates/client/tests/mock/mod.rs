@@ -163,6 +163,7 @@ impl MockCluster {
             },
             Request::GetRound { round } | Request::WaitRound { round, .. } => Response::Round(RoundView {
                 metrics: Default::default(),
+                deleted_digest: None,
                 optimizer: None,
                 updates: Default::default(),
                 update_dtype: Default::default(),

@@ -67,6 +67,7 @@ pub fn build_round_view(state: &ClusterState, round: &Round, reader: &Identity) 
         is_pinned: round.is_pinned,
         is_deleted: round.is_deleted,
         is_hidden_from_sites: round.is_hidden_from_sites,
+        deleted_digest: round.compute_result_digest().filter(|_| round.is_deleted && round.is_readable_by(reader)),
         is_state_missing: round.is_state_missing,
         imported_step_count: (round.step.as_ref().and_then(|step| step.imported_state.first()))
             .map_or(0, |sum| sum.step_count),

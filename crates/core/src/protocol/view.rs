@@ -123,6 +123,9 @@ pub struct RoundView {
     pub is_deleted: bool,
     #[serde(default)]
     pub is_hidden_from_sites: bool,
+    /// The `result_digest` of a deleted round, unless it is hidden from the reader. With it, a site recognizes an untrained model.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deleted_digest: Option<Digest>,
     /// The published weights have optimizer state that this round lacks.
     #[serde(default)]
     pub is_state_missing: bool,
