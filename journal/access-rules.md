@@ -12,7 +12,7 @@ published that site's update. Nothing here was timed.
 
 A request that `get_required_role` does not list needs `admin`, so a new request is safe by default.
 
-A reader can fetch hidden rounds. Withholding them would take more than one check: the records have every offer's digest, from which a sum's name follows, and aggregators serve a result to whoever names it.
+A reader could fetch hidden rounds in 0.7.0. The leader's check alone would not withhold them: the records have every offer's digest, from which a sum's name follows. So the aggregators check too ([D38](bugs/D38-reader-fetches-hidden-round.md)).
 
 ## Read access
 

@@ -1,12 +1,14 @@
 """The metrics that sites send with their offers, and those that an evaluator attaches."""
 
+import struct
+
 import pytest
 from playwright.sync_api import expect
 
 from tests.support.command import BINARY, EXIT_ABORTED, EXIT_REFUSED, EXIT_USAGE, Process, wait_until
 from tests.support.monitor import fetch_metrics, get_monitor_url
 from tests.support.recovery import recover_after_all_reports, restore_coordinators, save_coordinators
-from tests.test_backup import publish_rounds
+from tests.test_backup import create_backup, publish_rounds, restore_backup
 from tests.test_keys import add_operator
 from tests.test_status_page import MARKUP, page  # noqa: F401
 
@@ -144,3 +146,18 @@ def test_names_stay_text_in_prometheus_and_on_the_status_page(cluster, workload,
         "samples of the metrics",
         lambda samples: samples.items() >= expected.items(),
     )
+
+
+def test_backup_has_no_metric_of_a_site_and_its_round_gets_no_partial_mean(cluster, workload):
+    number, loss = cluster.open_round([1, 2]), 1.23456789
+    first = start_submit(cluster, workload, 1, number, {"loss": loss})
+    cluster.wait_for_offers(number, [1])
+    backup_path = create_backup(cluster)
+    assert struct.pack(">d", loss) not in backup_path.read_bytes()
+    cluster.kill_nodes("coordinator-0")
+    restore_backup(cluster, backup_path, "coordinator-0", "--replace").expect_success()
+    cluster.start_nodes("coordinator-0")
+    cluster.wait_until_healthy()
+    second = start_submit(cluster, workload, 2, number, {"loss": 9})
+    workload.check_commit(cluster, number, {1: first, 2: second})
+    assert cluster.show_round(number)["metrics"] == {}

@@ -27,7 +27,11 @@ impl SumSource for Arc<Node> {
         let is_allowed = match identity {
             Identity::Aggregator(_) => true,
             Identity::Site { .. } if !key.name.kind.is_result() => false,
-            _ => self.state.lock().retention.is_kept_result(&key.name),
+            _ => {
+                let retention = &self.state.lock().retention;
+                retention.is_kept_result(&key.name)
+                    && (identity.may_read_hidden_rounds() || !retention.is_hidden(key.name.round))
+            }
         };
         is_allowed.then(|| self.find_durable_sum(key)).flatten().ok_or_else(|| {
             let (name, SumKey { slice, name: sum_name }) = (&self.config.name, key);

@@ -20,6 +20,7 @@ struct RestorableRounds {
 pub struct Retention {
     last_round: RoundId,
     kept_rounds: RoundSet,
+    hidden_rounds: RoundSet,
     hot_results: HashSet<SumName>,
     cold_results: HashSet<SumName>,
     /// The rounds of `hot_results` and `cold_results`.
@@ -38,6 +39,7 @@ impl Retention {
         self.live_round = assignment.round.as_ref().map(|round| round.shape.round);
         if let Some(kept) = &assignment.kept_results {
             self.kept_rounds.clone_from(&kept.rounds);
+            self.hidden_rounds.clone_from(&kept.hidden_rounds);
             self.hot_results = kept.hot_results.iter().copied().collect();
         }
         self.cold_results = assignment.cold_results.iter().copied().collect();
@@ -98,6 +100,10 @@ impl Retention {
         self.hot_results.contains(name) || self.cold_results.contains(name) || self.is_unlisted_result(name)
     }
 
+    pub fn is_hidden(&self, round: RoundId) -> bool {
+        self.hidden_rounds.contains(round.0)
+    }
+
     pub fn is_garbage(&self, name: &SumName) -> bool {
         name.round <= self.last_round
             && !self.is_kept_result(name)
@@ -135,7 +141,9 @@ mod tests {
         });
         let mut retention = Retention::default();
         assert!(!retention.is_garbage(&deleted));
-        for kept_results in [Some(KeptResults { rounds: [1, 3].into(), hot_results: vec![kept] }), None] {
+        for kept_results in
+            [Some(KeptResults { rounds: [1, 3].into(), hot_results: vec![kept], hidden_rounds: RoundSet::new() }), None]
+        {
             let (cursor, last_round) = (Default::default(), RoundId(4));
             let assignment = Assignment {
                 cursor,

@@ -63,6 +63,11 @@ impl Identity {
         matches!(self, Self::Operator { .. })
     }
 
+    /// A hidden round can be a mean that lacks its differential-privacy noise.
+    pub fn may_read_hidden_rounds(&self) -> bool {
+        matches!(self, Self::Operator { role, .. } if *role >= OperatorRole::Rounds)
+    }
+
     /// Nodes dial private addresses, and sites and operators public ones.
     pub fn is_node(&self) -> bool {
         matches!(self, Self::Coordinator(_) | Self::Aggregator(_))

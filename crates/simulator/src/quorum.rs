@@ -31,7 +31,12 @@ impl ExpectedCutoff {
     /// Follows the entry at `virtual_ms` that has resulted in `round`.
     pub fn follow_entry(&mut self, round: &Round, virtual_ms: u64) {
         let Some(quorum) = round.build_quorum_view().filter(|_| round.state == RoundState::Open) else { return };
-        let offer_count = round.members.values().filter(|member| !member.is_dropped).count() as u32;
+        let offer_count = round.count_quorum_offers();
+        let remaining_count = round.members.values().filter(|member| !member.is_dropped).count() as u32;
+        // Only an outlier is left out, and there is none while the norms are within a factor of 10.
+        let norms = || round.members.values().filter_map(|member| Some(member.offer.statistics?.norm.0));
+        let may_have_outlier = norms().fold(0.0, f32::max) / 10.0 > norms().fold(f32::INFINITY, f32::min);
+        assert!(offer_count == remaining_count || may_have_outlier && offer_count < remaining_count, "a wrong quorum");
         if offer_count >= quorum.site_count {
             self.grace_end_ms.get_or_insert(virtual_ms + quorum.grace_ms);
         } else if offer_count < round.min_sites {

@@ -48,7 +48,9 @@ pub fn build_snapshot_record(machine: &StateMachine, applied: &Applied) -> Backu
     let current = machine.prepare_snapshot();
     machine.store_snapshot(Snapshot { snapshot: encode_record(&current).into(), meta: current.meta });
     let timeline = Some(applied.state.get_head_position().timeline);
-    BackupRecord { bytes: encode_record(applied).into(), next: Some(BackupCursor::default()), timeline }
+    let mut applied = applied.clone();
+    applied.state.remove_site_metrics();
+    BackupRecord { bytes: encode_record(&applied).into(), next: Some(BackupCursor::default()), timeline }
 }
 
 /// Returns the rows that follow `after`. It blocks.

@@ -184,7 +184,9 @@ impl ClusterState {
             base: options.base,
             update_rules: self.build_update_rules(options),
             min_sites: options.min_sites,
-            quorum: options.quorum.map(|quorum| RoundQuorum::new(quorum, options.cutoff_ms)),
+            quorum: options.quorum.map(|quorum| {
+                RoundQuorum::new(quorum, options.cutoff_ms, self.has_feature_version(FeatureVersion::V8))
+            }),
             opened_at_ms: self.applied_at_ms,
             cutoff_at_ms: self.applied_at_ms.saturating_add(options.cutoff_ms),
             deadline_at_ms: self.applied_at_ms.saturating_add(options.deadline_ms),
@@ -215,6 +217,7 @@ impl ClusterState {
             is_hidden_from_sites: false,
             is_state_missing: false,
             site_metrics: BTreeMap::new(),
+            are_metrics_lost: false,
             metric_means: BTreeMap::new(),
         }
     }
@@ -375,6 +378,10 @@ impl ClusterState {
     pub(super) fn change_round(&mut self, id: RoundId, change: RoundChange) -> Result<()> {
         let round = self.load_round(id)?;
         let build_conflict = |cause: &str| Err(Error::new(ErrorCode::Conflict, format!("round {id} {cause}")));
+        // The aggregators must learn of it.
+        if change == RoundChange::HideFromSites && self.has_feature_version(FeatureVersion::V8) {
+            self.kept_changed_at = self.version;
+        }
         match change {
             RoundChange::Delete if round.is_live() => return build_conflict("is still running; abort it instead"),
             RoundChange::Delete if self.is_live_base(id) && !round.is_deleted => {

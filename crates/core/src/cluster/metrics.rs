@@ -4,6 +4,7 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +50,9 @@ impl Round {
     /// Replaces the sites' values by their means, once the round has ended.
     pub(super) fn finish_metrics(&mut self) {
         let site_metrics = std::mem::take(&mut self.site_metrics);
+        if self.are_metrics_lost {
+            return;
+        }
         let accepted =
             site_metrics.iter().filter(|&(&site, _)| self.state == RoundState::Committed && self.is_accepted(site));
         self.metric_means = compute_means(accepted.map(|(site, values)| (self.members[site].offer.weight, values)));
@@ -93,6 +97,16 @@ impl ClusterState {
         self.evaluations.evict_rounds();
     }
 
+    /// Prepares a copy for a backup, which outlasts the round. Before feature version 8, a release that restores it could
+    /// show the means of only the later offers.
+    pub fn remove_site_metrics(&mut self) {
+        let is_supported = self.has_feature_version(FeatureVersion::V8);
+        for round in self.rounds.values_mut().filter(|round| is_supported && !round.site_metrics.is_empty()) {
+            let round = Arc::make_mut(round);
+            (round.site_metrics, round.are_metrics_lost) = (BTreeMap::new(), true);
+        }
+    }
+
     /// Adds `metrics` to the evaluation of round `id`, or replaces the values of their names.
     pub(super) fn attach_metrics(&mut self, id: RoundId, metrics: MetricValues) -> Result<()> {
         check_metrics(&metrics)?;
@@ -126,7 +140,7 @@ impl ClusterState {
     }
 
     pub(crate) fn build_metrics_view(&self, round: &Round, reader: &Identity) -> MetricsView {
-        let is_readable = round.is_readable_by(reader);
+        let is_readable = reader.is_operator() || !round.is_hidden_from_sites;
         MetricsView {
             means: round.select_metric_means(reader),
             site_counts: if reader.is_operator() { round.count_metric_sites() } else { BTreeMap::new() },

@@ -11,6 +11,7 @@ use super::Round;
 use crate::chain::Offer;
 use crate::constant::Constant;
 use crate::error::{Error, ErrorCode, Result};
+use crate::feature_version::FeatureVersion;
 use crate::ids::{SiteId, Version};
 use crate::protocol::opening::SortedNorms;
 use crate::statistics::OUTLIER_RATIO;
@@ -191,16 +192,41 @@ impl Round {
         self.count_decided_groups().min(unconfirmed.map_or(u32::MAX, |(site, _)| self.get_group_index(site)))
     }
 
-    /// Returns the median norm of a committed round's updates or, for a rollback, that of its target's.
-    pub(super) fn compute_median_norm(&self) -> Option<Constant> {
+    /// Returns the offers that count toward the quorum. One that is an outlier so far does not: its drop at the earlier
+    /// cutoff could abort a round that the absent sites can still complete.
+    pub fn count_quorum_offers(&self) -> u32 {
+        let comparison =
+            self.quorum.filter(|quorum| quorum.ignores_outliers).and_then(|_| NormComparison::from_round(self));
+        let outlier_count = comparison.map_or(0, |comparison| {
+            let members =
+                comparison.iterate_candidates(self, [comparison.median; 2]).map(|site| (site, &self.members[&site]));
+            members
+                .filter(|&(site, member)| !member.is_dropped && !self.is_accepted(site))
+                .filter(|(_, member)| comparison.compare_offer(&member.offer, comparison.median).is_ne())
+                .count()
+        });
+        self.count_remaining_offers() - outlier_count as u32
+    }
+
+    /// Returns `UpdateRules::previous_norm` for a round that continues this committed one, at `feature_version`.
+    pub(super) fn compute_next_norm(&self, feature_version: FeatureVersion) -> Option<Constant> {
+        let previous_norm = self.update_rules.previous_norm;
         if self.is_rollback() {
-            return self.update_rules.previous_norm;
+            return previous_norm;
         }
         let accepted = self.members.values().filter(|member| !member.is_dropped);
         let mut norms: Vec<_> =
             accepted.filter_map(|member| get_norm(&member.offer)).filter(|&norm| norm > 0.0).collect();
-        let index = norms.len().checked_sub(1)? / 2;
-        Some(Constant(*norms.select_nth_unstable_by(index, f32::total_cmp).1))
+        norms.sort_by(f32::total_cmp);
+        let (lower, upper) = (norms[norms.len().checked_sub(1)? / 2], norms[norms.len() / 2]);
+        let is_step_of_weights = self.get_optimizer().is_some() && self.get_update_kind() == UpdateKind::Weights;
+        Some(Constant(match previous_norm {
+            _ if feature_version < FeatureVersion::V8 => lower,
+            // An optimizer can keep the model's norm whatever the sites send. Too high a value would refuse them all.
+            Some(Constant(previous)) if is_step_of_weights => previous.min(upper),
+            Some(Constant(previous)) => previous.clamp(lower, upper),
+            None => upper,
+        }))
     }
 }
 

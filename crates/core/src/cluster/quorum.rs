@@ -12,8 +12,8 @@ use crate::protocol::opening::{Grace, RoundQuorum};
 use crate::protocol::view::{QuorumView, RoundState};
 
 impl RoundQuorum {
-    pub(super) fn new(options: Quorum, ordinary_cutoff_ms: u64) -> Self {
-        Self { options, ordinary_cutoff_ms, grace: None }
+    pub(super) fn new(options: Quorum, ordinary_cutoff_ms: u64, ignores_outliers: bool) -> Self {
+        Self { options, ordinary_cutoff_ms, grace: None, ignores_outliers }
     }
 }
 
@@ -33,14 +33,14 @@ impl Quorum {
 }
 
 impl Round {
-    /// Returns the offers that count toward the quorum.
+    /// Returns the offers that are not dropped.
     pub(crate) fn count_remaining_offers(&self) -> u32 {
         self.members.len() as u32 - self.dropped_count
     }
 
     /// Follows each change of the round. `resumed_at_ms` is the end of the last outage.
     pub(super) fn update_grace(&mut self, now_ms: UnixMillis, resumed_at_ms: UnixMillis) {
-        let (offer_count, opened_at_ms) = (self.count_remaining_offers(), self.opened_at_ms);
+        let (offer_count, opened_at_ms) = (self.count_quorum_offers(), self.opened_at_ms);
         let Some(quorum) = self.quorum.as_mut().filter(|_| self.state == RoundState::Open) else { return };
         if quorum.grace.is_none() && offer_count >= quorum.options.site_count {
             let mut grace = Grace { started_after_ms: now_ms.saturating_sub(opened_at_ms), ..Grace::default() };

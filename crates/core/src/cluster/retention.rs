@@ -165,9 +165,9 @@ impl ClusterState {
 
     pub(crate) fn find_latest_readable_round(&self, reader: &Identity) -> Option<RoundId> {
         let hot = self.iterate_hot_results().rfind(|(round, _)| round.is_readable_by(reader));
-        hot.map(|(round, _)| round.shape.round).or_else(|| match reader {
-            Identity::Site { .. } => (&self.cold.kept - &self.cold.hidden).max().map(RoundId),
-            _ => self.get_latest_kept_round(),
+        hot.map(|(round, _)| round.shape.round).or_else(|| match reader.may_read_hidden_rounds() {
+            true => self.get_latest_kept_round(),
+            false => (&self.cold.kept - &self.cold.hidden).max().map(RoundId),
         })
     }
 
@@ -185,6 +185,17 @@ impl ClusterState {
     pub(crate) fn collect_pinned_rounds(&self) -> RoundSet {
         let mut rounds = self.cold.pinned.clone();
         rounds.extend(self.rounds.values().filter(|round| round.is_pinned).map(|round| round.shape.round.0));
+        rounds
+    }
+
+    pub(crate) fn is_hidden(&self, id: RoundId) -> bool {
+        self.rounds.get(&id).map_or(self.cold.hidden.contains(id.0), |round| round.is_hidden_from_sites)
+    }
+
+    pub(crate) fn collect_hidden_results(&self) -> RoundSet {
+        let mut rounds = &self.cold.hidden & &self.cold.kept;
+        let hot = self.iterate_hot_results().filter(|(round, _)| round.is_hidden_from_sites);
+        rounds.extend(hot.map(|(round, _)| round.shape.round.0));
         rounds
     }
 

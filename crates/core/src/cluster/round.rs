@@ -97,6 +97,9 @@ pub struct Round {
     /// The metrics of each member's first offer. It is emptied when the round ends.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub site_metrics: BTreeMap<SiteId, MetricValues>,
+    /// A backup has omitted `site_metrics`, so the round gets no means.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub are_metrics_lost: bool,
     /// Over the accepted sites of a committed round.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub metric_means: BTreeMap<String, MetricMean>,
@@ -124,7 +127,7 @@ impl Round {
     }
 
     pub fn is_readable_by(&self, reader: &Identity) -> bool {
-        !self.is_hidden_from_sites || reader.is_operator()
+        !self.is_hidden_from_sites || reader.may_read_hidden_rounds()
     }
 
     pub fn is_invited(&self, site: SiteId) -> bool {

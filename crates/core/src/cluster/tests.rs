@@ -146,6 +146,15 @@ impl Fixture {
         self.commit(Command::Accept(self.build_acceptance(pass_index)));
     }
 
+    /// Names the holders of round 1.
+    pub fn accept_step_outputs(&mut self) {
+        let first = self.state.load_manifest(RoundId(1)).unwrap();
+        let names = self.get_round().list_due_step_outputs();
+        let mut outputs = names.into_iter().map(|name| Acceptance { name, ..first.clone() });
+        let result = outputs.next().unwrap();
+        self.commit(Command::Accept(Acceptance { state: outputs.collect(), ..result }));
+    }
+
     #[track_caller]
     fn assert_rejected(&mut self, acceptance: Acceptance) {
         let before = self.get_round().clone();
@@ -515,11 +524,7 @@ fn commit_step(fixture: &mut Fixture) {
         fixture.commit(Command::Offer { round, site, offer, base, waited_ms, metrics });
         fixture.accept_pass(0);
     }
-    let first = fixture.state.load_manifest(RoundId(1)).unwrap();
-    let names = fixture.get_round().list_due_step_outputs();
-    let mut outputs = names.into_iter().map(|name| Acceptance { name, ..first.clone() });
-    let result = outputs.next().unwrap();
-    fixture.commit(Command::Accept(Acceptance { state: outputs.collect(), ..result }));
+    fixture.accept_step_outputs();
 }
 
 #[test]

@@ -221,7 +221,7 @@ impl ClusterState {
         let limits = RoundLimits { max_norm_ratio: self.settings.max_norm_ratio, ..self.get_round_limits(round) };
         let rules = &mut round.update_rules;
         rules.limits = Some(limits);
-        rules.previous_norm = previous.and_then(|round| round.compute_median_norm());
+        rules.previous_norm = previous.and_then(|round| round.compute_next_norm(self.feature_version));
         rules.has_model_weights = kind == UpdateKind::Weights && (round.base.is_some() || has_model_ancestor);
     }
 

@@ -14,7 +14,11 @@ const MAX_HOT_BATCH_COUNT: usize = 3;
 fn build_kept_results(state: &ClusterState) -> KeptResults {
     let hot = state.iterate_hot_results().rev().take(MAX_HOT_BATCH_COUNT * state.get_batch_round_count());
     let hot_results = hot.flat_map(|(_, manifest)| manifest.iterate_names()).collect();
-    KeptResults { rounds: state.collect_kept_rounds() | state.collect_unresolved_rounds(), hot_results }
+    KeptResults {
+        rounds: state.collect_kept_rounds() | state.collect_unresolved_rounds(),
+        hot_results,
+        hidden_rounds: state.collect_hidden_results(),
+    }
 }
 
 /// Returns the live round's base or, without one, the latest result that sites can read.

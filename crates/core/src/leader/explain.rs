@@ -50,7 +50,7 @@ fn find_last_offer(round: &Round) -> Option<SiteId> {
 
 fn describe_quorum(round: &Round, undecided_count: usize) -> Option<String> {
     let QuorumView { site_count, grace_ms, reached_at_ms } = round.build_quorum_view()?;
-    let (offer_count, grace) = (round.count_remaining_offers(), format_seconds(grace_ms));
+    let (offer_count, grace) = (round.count_quorum_offers(), format_seconds(grace_ms));
     let state = match reached_at_ms.map(|at_ms| format_seconds(at_ms - round.opened_at_ms)) {
         Some(time) if round.find_cutoff_quorum().is_some() => {
             format!("was reached after {time}, which set the cutoff {grace} later")

@@ -39,10 +39,18 @@ pub(super) fn omit_stale_bases(schedule: &Schedule) -> Schedule {
     schedule
 }
 
-/// Returns the schedule's next round, unless a change of the model has invalidated its options.
+/// Returns the schedule's next round, unless a change of the model has invalidated its options, or sites
+/// cannot read its base.
 pub(super) fn build_checked_round(state: &ClusterState, schedule: &Schedule) -> Result<Round> {
     schedule.options.optimizer.iter().try_for_each(|optimizer| state.check_unstepped_globs(optimizer))?;
-    state.build_scheduled_round(&omit_stale_bases(schedule))
+    let round = state.build_scheduled_round(&omit_stale_bases(schedule))?;
+    if let Some(base) = round.base.filter(|&base| schedule.is_base_latest && state.is_hidden(base)) {
+        let message = format!(
+            "the schedule's base {base} is hidden from sites; `model publish` commits the weights that they may read"
+        );
+        return Err(Error::new(ErrorCode::InvalidArgument, message));
+    }
+    Ok(round)
 }
 
 fn describe_invalid_staleness(options: &RoundOptions, has_base: bool) -> Option<String> {

@@ -190,7 +190,10 @@ impl Leader {
         let id = round.shape.round;
         // Aggregators serve a sum only by its name, which hashes the other sites' offers and so cannot be guessed.
         if !round.is_readable_by(reader) {
-            return Err(Error::new(ErrorCode::Unauthorized, format!("only an operator may download round {id}")));
+            return Err(Error::new(
+                ErrorCode::Unauthorized,
+                format!("round {id} is hidden, so only an operator with the role rounds or admin may download it"),
+            ));
         }
         let outputs = round.get_manifest().ok_or_else(|| match round.state {
             RoundState::Aborted => round.build_abort_error(),

@@ -67,6 +67,9 @@ pub struct KeptResults {
     pub rounds: RoundSet,
     /// The results of the newest of them.
     pub hot_results: Vec<SumName>,
+    /// Those that only `Identity::may_read_hidden_rounds` may download.
+    #[serde(default, skip_serializing_if = "RoundSet::is_empty")]
+    pub hidden_rounds: RoundSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -89,6 +89,9 @@ pub struct RoundQuorum {
     pub(crate) options: Quorum,
     pub(crate) ordinary_cutoff_ms: u64,
     pub(crate) grace: Option<Grace>,
+    /// Set in a round that opened at feature version 8 or later. See `Round::count_quorum_offers`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) ignores_outliers: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -7,10 +7,12 @@ use crate::cluster::Command;
 use crate::cluster::tests::{Fixture, build_offer, build_options};
 use crate::feature_version::FeatureVersion;
 use crate::ids::RoundId;
-use crate::protocol::control::{RoundChange, RoundOptions};
+use crate::protocol::control::{Quorum, RoundChange, RoundOptions};
 use crate::protocol::data::PUBLISHER_SITE;
+use crate::protocol::optimizer_options::OptimizerOptions;
 use crate::protocol::view::RoundState;
 use crate::statistics::UpdateStatistics;
+use crate::step::OptimizerKind;
 
 const DIVERGED: f32 = 1e12;
 const TOO_LARGE: ErrorCode = ErrorCode::ValueLimit;
@@ -216,6 +218,50 @@ fn break_a_tie_by_the_previous_round() {
     // The norms of weights say nothing about deltas.
     assert_eq!(fixture.run_norm_round(build_delta_options(), &[1e-3, 10.0]), [(2, TOO_LARGE)]);
     assert_eq!(fixture.run_norm_round(build_delta_options(), &[1e-3, 1e-9]), []);
+}
+
+#[test]
+fn keep_the_median_beside_a_site_whose_norm_has_fallen() {
+    let mut fixture = create_fixture(2);
+    for small_norm in [1.0, 0.005, 0.005, 0.005] {
+        assert_eq!(fixture.run_norm_round(build_delta_options(), &[1.0, small_norm]), []);
+    }
+}
+
+#[test]
+fn keep_the_norm_of_the_model_through_a_step_of_large_weights() {
+    let mut fixture = create_fixture(3);
+    fixture.publish_norm(8.0);
+    let optimizer = OptimizerOptions { optimizer: Some(OptimizerKind::Adam), ..Default::default() };
+    let optimizer = optimizer.build_round_options().unwrap().optimizer;
+    for (base, norms) in (1..).zip([[160.0, 160.0, 8.0], [160.0, 160.0, 8.0], [8.0; 3]]) {
+        fixture.open_round(RoundOptions {
+            base: Some(RoundId(base)),
+            optimizer: optimizer.clone(),
+            ..build_options(None)
+        });
+        assert_eq!(fixture.offer_norm(1, 0.1).unwrap_err().code, TOO_SMALL);
+        (1..).zip(norms).for_each(|(site, norm)| fixture.offer_norm(site, norm).unwrap());
+        fixture.accept_checkpoints();
+        fixture.accept_step_outputs();
+    }
+}
+
+#[test]
+fn count_no_outlier_toward_the_quorum() {
+    let mut fixture = create_fixture(7);
+    fixture.run_norm_round(build_delta_options(), &[1.0; 7]);
+    let quorum = Some(Quorum { site_count: 3, grace_ms: 2000 });
+    fixture.open_round(RoundOptions { quorum, min_sites: 3, ..build_delta_options() });
+    for (site, norm) in (1..).zip([DIVERGED, 1.0, 1.0, 1.0]) {
+        assert_eq!(fixture.get_round().build_quorum_view().unwrap().reached_at_ms, None);
+        fixture.now_ms += 4000;
+        fixture.offer_norm(site, norm).unwrap();
+    }
+    fixture.now_ms += 2000;
+    assert_eq!(fixture.offer_norm(5, 1.0).unwrap_err().code, ErrorCode::Late);
+    fixture.accept_checkpoints();
+    assert_eq!((fixture.get_round().state, fixture.get_round().accepted_count), (RoundState::Committed, 3));
 }
 
 #[test]

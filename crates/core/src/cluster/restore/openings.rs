@@ -35,6 +35,7 @@ impl RoundOpening {
             refusals: _,
             offer_delays_ms: _,
             site_metrics: _,
+            are_metrics_lost: _,
             first_offer_at_ms: _,
             withdrawn_count: _,
             dropped_count: _,

@@ -88,7 +88,7 @@ pub fn list_requested_cold_rounds(state: &ClusterState, identity: &Identity, req
         Request::GetDownload { selector, .. } => {
             let id = match *selector {
                 RoundSelector::Exactly(id) => Some(id),
-                RoundSelector::Latest | RoundSelector::After(_) => state.find_latest_readable_round(identity),
+                RoundSelector::Latest | RoundSelector::After(_) => state.find_default_download_round(identity),
             };
             select_cold_rounds(state, id.into_iter().chain(id.and_then(|id| find_frozen_round(state, id))))
         }
