@@ -16,5 +16,5 @@ by anyone, and may delete what it has completed.
 
 The ID leaves out the number of Adam steps, which the client counts from round records that can expire.
 
-Weights that an earlier release archived are compared by their old identity, and get a missing sidecar in the old format. So a repeated `archive` repairs an archive that
+Objects that an earlier release archived are compared by their old identity, and get the missing ones in the old format. So a repeated `archive` repairs an archive that
 lost its files. A files object with a manifest beside such weights is an interrupted overwrite, and is refused.

@@ -150,6 +150,13 @@ def test_archive_of_the_previous_release_counts_as_the_round(cluster, paths, url
     assert fetch_files(cluster, restored["round"]) == FILES
 
 
+def test_interrupted_archive_of_the_previous_release_is_completed(cluster, proxy, url):
+    proxy.faults["completion"] = [forward_request, refuse_request]
+    run_release("0.7.0", cluster, "archive", url).expect_error(EXIT_REFUSED, "AccessDenied")
+    assert cluster.run_command("archive", url).expect_success()["written"]
+    assert fetch_files(cluster, publish_model(cluster, url)) == FILES
+
+
 def test_release_without_the_step_count_archives_no_scheduled_round(cluster, paths, url):
     cluster.run_round(paths, WEIGHTS, base=1, optimizer="sgd", warmup_rounds=3)
     run_release("0.6.0", cluster, "archive", url).expect_error(EXIT_REFUSED, "0.7.0")

@@ -581,6 +581,12 @@ def test_shards_of_two_saves_are_refused(start_cluster, tmp_path):
     os.utime(second_shard, (4, 4))
     cluster.run_command("model", "publish", directory).expect_success()
 
+    # A download has written the index first, and a save over it has written the configuration and one shard.
+    (directory / "config.json").touch()
+    for path in (directory / "config.json", first_shard):
+        os.utime(path, (5, 5))
+    cluster.run_command("model", "publish", directory).expect_error(EXIT_USAGE, "newer than config.json")
+
 
 def test_fetch_deletes_no_numbered_snapshot(cluster, tmp_path):
     names = [f"model-{index}-of-3.safetensors" for index in (1, 2, 3)] + ["model.safetensors"]

@@ -62,6 +62,34 @@ def test_fetch_that_cannot_replace_the_tensors_restores_the_files(cluster, direc
     cluster.run_command("fetch", directory, site=1).expect_error(EXIT_USAGE, "cannot write")
     obstacle.rmdir()
     check_directory(directory, paths[1], FILES)
+    (directory / "config.json").write_bytes(b"rewritten")
+    cluster.run_command("fetch", directory, site=1).expect_error(EXIT_USAGE, "site's own")
+
+
+def test_derived_tokenizer_file_is_not_kept_beside_another_tokenizer(cluster, directory, paths, tmp_path):
+    (derived_path := directory / "chat_template.jinja").write_bytes(b"derived")
+    cluster.run_command("fetch", directory, site=1, files="overwrite").expect_success()
+    publish_model(cluster, paths[2], "--files", write_files(tmp_path / "second", OTHER_FILES))
+    for mode in ("update", "overwrite"):
+        cluster.run_command("fetch", directory, site=1, files=mode).expect_error(
+            EXIT_USAGE, derived_path.name
+        )
+    derived_path.unlink()
+    cluster.run_command("fetch", directory, site=1).expect_success()
+
+
+def test_publish_keeps_no_tokenizer_that_has_other_parts_unasked(cluster, paths, tmp_path):
+    plain_files = {"tokenizer_config.json": b"{}"}
+    sources = [
+        write_files(tmp_path / "plain", plain_files),
+        write_files(tmp_path / "chat", plain_files | {"chat_template.jinja": b"a"}),
+    ]
+    for source in sources:
+        shutil.copy(paths[2], source / "model.safetensors")
+    for current, other in (sources, reversed(sources)):
+        publish_model(cluster, current, "--files", current)
+        publish_model(cluster, current)
+        cluster.run_command("model", "publish", other).expect_error(EXIT_USAGE, "chat_template.jinja")
 
 
 @pytest.mark.parametrize("config", [FILES["config.json"], OTHER_FILES["config.json"]])

@@ -6,7 +6,7 @@
 
 **Cause.** `--freeze` and `--copy` imply a new layout, which took the file's dtypes.
 
-**Fix.** Without an explicit `--new-layout`, a floating-point tensor must keep its dtype. The error names `fetch --dtype f32`.
+**Fix.** Without an explicit `--new-layout`, a floating-point tensor of the same shape must keep its dtype. The error names `fetch --dtype f32`.
 
 **Cost.** Freezing and changing dtypes in one publish needs both options.
 

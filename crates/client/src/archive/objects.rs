@@ -70,6 +70,15 @@ impl ArchivePlan {
         Ok(object.compare_content(Some(identity)).await? == Some(true))
     }
 
+    async fn has_stored_object(&self) -> Result<bool> {
+        for PlannedObject { object, identity, .. } in &self.objects {
+            if object.compare_content(Some(identity)).await? == Some(true) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns the objects that the store lacks. Fails if it has one that a publish would take instead of the round's.
     async fn list_missing_objects(&self, view: &RoundView) -> Result<Vec<&PlannedObject>> {
         let build_error = |object: &StoredObject| {
@@ -111,8 +120,8 @@ impl Client {
     ) -> Result<bool> {
         let view = self.get_round(result.round).await?;
         let mut plan = ArchivePlan::without_manifest(result, weights)?;
-        // The weights that an earlier release has archived stay, and get any missing sidecar in that release's format.
-        if should_overwrite || view.is_state_missing || !plan.has_stored_weights().await? {
+        // The objects that an earlier release has archived stay, and get the missing ones in that release's format.
+        if should_overwrite || view.is_state_missing || !plan.has_stored_object().await? {
             plan.add_manifest(&view);
         }
         let changes =

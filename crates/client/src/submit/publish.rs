@@ -382,13 +382,13 @@ fn build_layouts(tensors: &TensorSet, change: &ModelChange, previous: &Model) ->
     Ok((layout, frozen))
 }
 
-/// Fails if one of `tensors` has another floating-point dtype than in `previous`, as a result that is rounded to BF16 does.
+/// Fails if one of `tensors` differs from `previous` only in its floating-point dtype, as in a result that is rounded to BF16.
 fn check_float_dtypes<'a>(tensors: impl Iterator<Item = &'a TensorSpec>, previous: &Layout) -> Result<()> {
     let is_float = |tensor: &&TensorSpec| matches!(tensor.dtype.as_str(), "F32" | "BF16" | "F16");
     let previous: HashMap<_, _> =
-        previous.tensors.iter().filter(is_float).map(|tensor| (&tensor.name, &tensor.dtype)).collect();
-    for TensorSpec { name, dtype, .. } in tensors.filter(is_float) {
-        if let Some(expected) = previous.get(name).filter(|expected| **expected != dtype) {
+        previous.tensors.iter().filter(is_float).map(|tensor| ((&tensor.name, &tensor.shape), &tensor.dtype)).collect();
+    for TensorSpec { name, dtype, shape, .. } in tensors.filter(is_float) {
+        if let Some(expected) = previous.get(&(name, shape)).filter(|expected| **expected != dtype) {
             let message = format!(
                 "tensor {name:?} is {dtype}, and the model's is {expected}. To publish a result of --result-dtype bf16, \
                  fetch it with --dtype f32. To change the model's dtypes, also pass --new-layout"

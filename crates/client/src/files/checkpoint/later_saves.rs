@@ -105,27 +105,38 @@ impl CheckpointDirectory {
         Ok(())
     }
 
-    /// Fails if only some of the shards were saved after their index. The libraries and `fetch` write the index last.
+    /// Fails if only some of the shards were saved after their index, which the libraries and `fetch` write last. A
+    /// download can have an index that precedes all shards. Then the configuration decides, with which a save begins.
     pub fn check_shard_times(&self) -> Result<()> {
         let Ok(checkpoint) = self.select_checkpoint() else { return Ok(()) };
-        let Some(index_path) = checkpoint.get_current_index().map(|name| self.path.join(name)) else { return Ok(()) };
-        let Ok(indexed_at) = index_path.metadata().and_then(|status| status.modified()) else { return Ok(()) };
+        let Some(index_name) = checkpoint.get_current_index() else { return Ok(()) };
         let names: BTreeSet<_> = checkpoint.weight_map.values().collect();
-        let is_later = |name: &&String| {
-            let path = self.path.join(name);
-            path.metadata().ok().map(|status| is_saved_after(&self.path, &path, &status, indexed_at))
-        };
-        let [Some(later_name), Some(earlier_name)] =
-            [true, false].map(|expected| names.iter().copied().find(|name| is_later(name) == Some(expected)))
-        else {
-            return Ok(());
-        };
-        let cause = format!(
-            "{later_name} is newer than its index and {earlier_name} is not, as in a save that is unfinished or was \
-             interrupted; save again. If all shards are of one save, as after a copy, name {} instead of the directory",
-            index_path.display()
-        );
-        Err(build_file_error(&self.path, cause))
+        // A shard can follow the configuration within one tick of the file system's clock.
+        for (reference_name, margin) in
+            [(index_name.as_str(), Duration::ZERO), ("config.json", Duration::from_nanos(1))]
+        {
+            let Ok(time) = self.path.join(reference_name).metadata().and_then(|status| status.modified()) else {
+                break;
+            };
+            let is_later = |name: &&String| {
+                let path = self.path.join(name);
+                path.metadata().ok().map(|status| is_saved_after(&self.path, &path, &status, time - margin))
+            };
+            match [true, false].map(|expected| names.iter().copied().find(|name| is_later(name) == Some(expected))) {
+                [None, _] => break,
+                [Some(_), None] => {}
+                [Some(later_name), Some(earlier_name)] => {
+                    let cause = format!(
+                        "{later_name} is newer than {reference_name} and {earlier_name} is not, as in a save that is \
+                         unfinished or was interrupted; save again. If all shards are of one save, as after a copy, name \
+                         {} instead of the directory",
+                        self.path.join(index_name).display()
+                    );
+                    return Err(build_file_error(&self.path, cause));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A shard that the index does not list belongs to another save.

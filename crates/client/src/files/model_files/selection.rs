@@ -1,6 +1,6 @@
 //! Selects the files that `model publish --files` takes from its paths, and compares a checkpoint's with the model's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
@@ -63,6 +63,18 @@ pub(super) fn is_library_file(name: &str) -> bool {
     LIBRARY_GLOBS.iter().any(is_match) || directory_name == TEMPLATE_DIRECTORY_NAME && name.ends_with(".jinja")
 }
 
+/// Returns whether `name` is a part of a tokenizer. Which of them exist decides how the tokenizer loads.
+pub(super) fn is_tokenizer_file(name: &str) -> bool {
+    is_library_file(name) && (!name.ends_with("config.json") || name.ends_with(TOKENIZER_CONFIG_NAME))
+}
+
+/// Returns the names under which the tokenizer files of `directory` would be published.
+pub(super) fn list_tokenizer_files(directory: &Path) -> Vec<String> {
+    let mut selection = FileSelection::default();
+    _ = selection.add_directory(directory, "");
+    selection.paths.into_keys().filter(|name| is_tokenizer_file(name)).collect()
+}
+
 #[derive(Default)]
 pub(crate) struct FileSelection {
     /// By published name.
@@ -94,6 +106,7 @@ impl FileSelection {
                 path,
             )?;
         }
+        selection.paths.keys().try_for_each(|name| check_file_name(name))?;
         let is_selected = |omitted: &PathBuf| {
             let is_selected_file = |path: &PathBuf| selection.paths.values().any(|selected| selected == path);
             let has_only_selected =
@@ -105,7 +118,6 @@ impl FileSelection {
     }
 
     fn add_file(&mut self, name: String, path: &Path) -> Result<()> {
-        check_file_name(&name)?;
         match self.paths.insert(name, path.into()).filter(|other| other != path) {
             Some(other) => Err(build_file_error(path, format!("{} has the same name", other.display()))),
             None => Ok(()),
@@ -153,6 +165,8 @@ pub(crate) struct CheckpointFiles {
     directory: PathBuf,
     /// Each with whether it has the model's bytes.
     files: Vec<(String, bool)>,
+    /// A part of the tokenizer that only the checkpoint or only the model has, if both have a tokenizer.
+    pub unmatched_name: Option<String>,
 }
 
 impl CheckpointFiles {
@@ -161,7 +175,11 @@ impl CheckpointFiles {
             let path = directory.join(name);
             (is_library_file(name) && path.exists()).then(|| (name.clone(), hash_file(&path) == Some(*digest)))
         };
-        Self { files: model_files.0.iter().filter_map(compare_file).collect(), directory }
+        let model_names = model_files.0.iter().map(|file| file.name.clone()).filter(|name| is_tokenizer_file(name));
+        let names: [BTreeSet<_>; 2] = [model_names.collect(), list_tokenizer_files(&directory).into_iter().collect()];
+        let has_tokenizers = names.iter().all(|names| names.contains(TOKENIZER_CONFIG_NAME));
+        let unmatched_name = names[0].symmetric_difference(&names[1]).next().filter(|_| has_tokenizers).cloned();
+        Self { files: model_files.0.iter().filter_map(compare_file).collect(), unmatched_name, directory }
     }
 
     pub fn has_config(&self) -> bool {

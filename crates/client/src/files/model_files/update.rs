@@ -20,7 +20,7 @@ use shardfold_core::error::Result;
 use shardfold_core::layout::Layout;
 use shardfold_core::model_files::{ModelFile, ModelFiles, check_file_name};
 
-use super::selection::is_library_file;
+use super::selection::{is_library_file, is_tokenizer_file, list_tokenizer_files};
 use super::{CONFIG_NAMES, FileContents, hash_file};
 use crate::files::permissions::copy_permissions;
 use crate::files::{TensorSet, build_file_error, build_write_error};
@@ -212,7 +212,7 @@ impl FileUpdate {
     fn refuse_kept_file(&self, path: &Path, name: &str, cause: &str) -> Result<()> {
         let remedy = match self.find_file(name) {
             Some(_) => "pass --files overwrite to replace it by the published one",
-            None => "the model no longer has such a file, so move it away",
+            None => "the model has no such file, so move it away",
         };
         let cause = format!("{cause}; {remedy}, or pass --files skip to keep all files as they are");
         Err(build_file_error(&path.join(name), cause))
@@ -221,19 +221,40 @@ impl FileUpdate {
     /// Fails if the directory would keep a file of the site that stands for one of an earlier model, as after
     /// `save_pretrained` has rewritten it.
     fn check_own_files(&self, directory: &SiteDirectory) -> Result<()> {
-        let is_current = |name: &String| {
-            let published = self.find_file(name).map(|file| (name.clone(), file.digest));
-            directory.iterate_recorded().any(|recorded| Some(recorded) == published.as_ref())
-        };
-        let mut names = directory.iterate_recorded().map(|(name, _)| name).filter(|_| self.files.is_some());
-        match names.find(|name| is_library_file(name) && !is_current(name) && self.is_other_file_kept(directory, name))
-        {
-            Some(name) => {
-                let cause = "it is this site's own, and the model's file has changed since the last fetch";
-                self.refuse_kept_file(directory.path, name, cause)
-            }
-            None => Ok(()),
+        if self.files.is_none() {
+            return Ok(());
         }
+        // After a failed fetch, the record has the old and the new digest.
+        let is_outdated =
+            |(name, digest): &&(String, Digest)| self.find_file(name).is_none_or(|file| file.digest != *digest);
+        let mut names = directory.iterate_recorded().filter(is_outdated).map(|(name, _)| name);
+        if let Some(name) = names.find(|name| is_library_file(name) && self.is_other_file_kept(directory, name)) {
+            let cause = "it is this site's own, and the model's file has changed since the last fetch";
+            return self.refuse_kept_file(directory.path, name, cause);
+        }
+        // A save derives files from the published ones, such as `tokenizer.json` from `vocab.txt`, and prefers them later.
+        let is_derived = |name: &String| self.find_file(name).is_none() && self.is_other_file_kept(directory, name);
+        if self.is_tokenizer_replaced(directory)
+            && let Some(name) = list_tokenizer_files(directory.path).into_iter().find(is_derived)
+        {
+            return self.refuse_kept_file(directory.path, &name, "it could override the model's new tokenizer");
+        }
+        Ok(())
+    }
+
+    /// Returns whether the model has another tokenizer than at the last fetch, or one that overwrites the site's.
+    fn is_tokenizer_replaced(&self, directory: &SiteDirectory) -> bool {
+        let files: Vec<_> = self.iterate_files().filter(|file| is_tokenizer_file(&file.name)).collect();
+        let recorded: FileRecord =
+            directory.iterate_recorded().filter(|(name, _)| is_tokenizer_file(name)).cloned().collect();
+        if recorded.is_empty() {
+            let is_overwritten = |file: &&ModelFile| match directory.inspect_file(&file.name) {
+                LocalFile::Absent => false,
+                local => self.should_write(file, local),
+            };
+            return files.iter().any(is_overwritten);
+        }
+        !files.is_empty() && recorded != files.iter().map(|file| (file.name.clone(), file.digest)).collect()
     }
 
     /// Fails if `path` would keep a file that does not belong to the model, whose tensors are `layout`.

@@ -68,6 +68,10 @@ impl Client {
         let config_name = CONFIG_NAMES.into_iter().find(|name| files.0.iter().any(|file| file.name == *name));
         let own_files =
             run_blocking(move || Ok(directory.map(|directory| CheckpointFiles::compare(directory, &files)))).await?;
+        if let Some(name) = own_files.as_ref().and_then(|files| files.unmatched_name.as_ref()) {
+            let message = format!("only one of the checkpoint's tokenizer and the model's has {name}; {FILE_ADVICE}");
+            return Err(Error::new(ErrorCode::InvalidFile, message));
+        }
         let has_config = own_files.as_ref().is_some_and(CheckpointFiles::has_config);
         if let Some(own_files) = own_files.filter(CheckpointFiles::has_other_bytes) {
             let contents = self.read_current_files(current).await?;
