@@ -46,6 +46,16 @@ struct Transfer {
     timeout_count: usize,
 }
 
+#[derive(Clone, Copy)]
+struct StalledInput {
+    first_owner: AggregatorIndex,
+    first_stalled_at: u64,
+    /// Its copies at that time.
+    copy_count: usize,
+    /// In the last plan, its copy to another owner has timed out too.
+    is_repeated: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Replication {
     transfers: BTreeMap<SumKey, Transfer>,
@@ -56,9 +66,15 @@ pub(super) struct Replication {
     /// The latest sum of a live round that had two different digests, and the reason to abort that round.
     divergence: Option<(RoundId, String)>,
     last_checked_round: RoundId,
+    /// That of the last plan.
+    live_round: Option<RoundId>,
     next_scan_at: u64,
     /// The aggregators to or from which a copy that the live round needs has timed out.
     pub stalled_aggregators: BTreeMap<AggregatorIndex, &'static str>,
+    /// The inputs of the live round whose copies to their owners have timed out, until one is delivered.
+    stalled_inputs: BTreeMap<SumKey, StalledInput>,
+    /// The pairs of aggregators, in ascending order, between which a dial has failed in the live round.
+    failed_links: BTreeSet<[AggregatorIndex; 2]>,
     pub third_copies: ThirdCopies,
 }
 
@@ -67,6 +83,34 @@ impl Replication {
     /// of the offered updates, and nothing shows which.
     pub fn find_divergence(&self, round: RoundId) -> Option<String> {
         self.divergence.as_ref().filter(|(id, _)| *id == round).map(|(_, reason)| reason.clone())
+    }
+
+    /// Returns the reason to abort, once the copies of an input have timed out for `timeout_ms`, and to two owners. Its
+    /// holders report to the leader, but no other aggregator reaches them.
+    pub fn find_unreachable_input(&self, timeout_ms: u64, now: u64) -> Option<String> {
+        let (key, input) =
+            self.stalled_inputs.iter().find(|(_, it)| it.is_repeated && now >= it.first_stalled_at + timeout_ms)?;
+        let (SumKey { name, slice }, waited_ms) = (key, now - input.first_stalled_at);
+        Some(format!(
+            "no aggregator could copy slice {slice} of a sum of round {} from its holders for {waited_ms} ms; check the \
+             network between the aggregators",
+            name.round
+        ))
+    }
+
+    fn update_link_failures(&mut self, aggregators: &Aggregators, live_round: Option<RoundId>) {
+        if std::mem::replace(&mut self.live_round, live_round) != live_round {
+            (self.stalled_inputs, self.failed_links) = Default::default();
+        }
+        self.stalled_inputs.retain(|&key, input| {
+            input.is_repeated = false;
+            aggregators.iterate_copies(key).count() <= input.copy_count
+        });
+        for (index, entry) in aggregators.iterate_entries().filter(|(_, entry)| entry.is_up() && live_round.is_some()) {
+            let names = entry.resources.iter().flat_map(|resources| &resources.unreachable_peers);
+            let peers = names.filter_map(|(name, _)| aggregators.find_index(name));
+            self.failed_links.extend(peers.map(|peer| [index.min(peer), index.max(peer)]));
+        }
     }
 }
 
@@ -99,6 +143,18 @@ impl Aggregators {
         let sources =
             holders.iter().map(|holder| (holder.spec.name.clone(), holder.spec.private_address.clone())).collect();
         Some(CopyOrder { sum: HeldSum { key, digest, byte_count }, sources })
+    }
+
+    /// Returns the aggregators at which the live round makes no progress, other than by its copies if it `has_transfers`.
+    /// Any arriving bytes restart the timeouts of transfers and of sites, so a backlog of other copies would hide a failed link.
+    fn collect_waiting_aggregators(&self, has_transfers: bool, now: u64) -> BTreeSet<AggregatorIndex> {
+        let is_idle = |entry: &Aggregator| now >= entry.delivered_at + PARTITION_TIMEOUT_MS;
+        let awaits_site = |entry: &Aggregator| {
+            entry.progress.iter().flat_map(|it| &it.wait_report.waits).any(|it| it.silent_ms >= PARTITION_TIMEOUT_MS)
+        };
+        let awaits_transfers = has_transfers && self.iterate_entries().all(|(_, entry)| is_idle(entry));
+        let waiting = self.iterate_entries().filter(|(_, it)| awaits_transfers || is_idle(it) && awaits_site(it));
+        waiting.map(|(index, _)| index).collect()
     }
 
     fn describe_divergence(&self, key: SumKey) -> Option<String> {
@@ -137,6 +193,10 @@ struct Planner<'a> {
     delivery_times: BTreeMap<AggregatorIndex, u64>,
     /// Each with the cause of its exclusion.
     stalled_aggregators: BTreeMap<AggregatorIndex, &'static str>,
+    /// The aggregators that start no copy other than the live round's.
+    paused: BTreeSet<AggregatorIndex>,
+    stalled_inputs: &'a mut BTreeMap<SumKey, StalledInput>,
+    failed_links: &'a BTreeSet<[AggregatorIndex; 2]>,
     counts: &'a CopyCounts,
     /// The space of an even share of the predicted round.
     next_round_bytes: u64,
@@ -275,7 +335,12 @@ impl Planner<'_> {
             let suspect = if are_all_excluded { transfer.destinations[0] } else { source.holder };
             self.stalled_aggregators.insert(suspect, "copies from it keep timing out");
         }
-        if is_overdue || transfer.destinations.is_empty() {
+        let is_cut_off = |index: AggregatorIndex| {
+            copies.clone().all(|copy| self.failed_links.contains(&[index.min(copy.holder), index.max(copy.holder)]))
+        };
+        // The timeouts grow, so a destination that cannot dial the sources is replaced at once.
+        let needs_detour = transfer.destinations.iter().all(|&index| is_cut_off(index));
+        if is_overdue || needs_detour {
             let file_bytes = source.byte_count + SUM_FILE_OVERHEAD_BYTES;
             let is_eligible = |index| self.can_receive(index, key, digest) && !transfer.destinations.contains(&index);
             let choose_destination = |has_space: &dyn Fn(AggregatorIndex) -> bool| {
@@ -290,8 +355,19 @@ impl Planner<'_> {
                 )
             };
             let chosen = match purpose {
-                Purpose::LiveRound { preferred } => (preferred.filter(|&index| is_eligible(index)))
-                    .or_else(|| choose_destination(&|index| self.has_live_space(index, file_bytes))),
+                Purpose::LiveRound { preferred } => {
+                    let choose_among = |is_reachable: &dyn Fn(AggregatorIndex) -> bool| {
+                        let has_space = |index| self.has_live_space(index, file_bytes) && is_reachable(index);
+                        preferred
+                            .filter(|&it| is_eligible(it) && is_reachable(it))
+                            .or_else(|| choose_destination(&has_space))
+                    };
+                    // A failed link may work again, and the planned replica may already have the forwarded sum.
+                    let first = preferred.filter(|&index| transfer.destinations.is_empty() && is_eligible(index));
+                    let is_due = is_overdue || transfer.destinations.is_empty();
+                    first.or_else(|| choose_among(&|it| !is_cut_off(it))).or_else(|| choose_among(&|_| is_due))
+                }
+                Purpose::Repair { .. } if !is_overdue && !transfer.destinations.is_empty() => None,
                 Purpose::Repair { reserved_bytes, .. } => {
                     // A drain must finish even if no further round commits.
                     let is_drained = copies.clone().any(|copy| aggregators[copy.holder].is_draining);
@@ -302,7 +378,8 @@ impl Planner<'_> {
                     let mut reserves = [2 * self.next_round_bytes, self.next_round_bytes, reserved_bytes].into_iter();
                     let reserve = reserves
                         .find(|&bytes| self.ring.iter().any(|&index| has_space(index, bytes) && is_eligible(index)));
-                    let chosen = reserve.and_then(|bytes| choose_destination(&|index| has_space(index, bytes)));
+                    let can_start = |index, bytes| has_space(index, bytes) && !self.paused.contains(&index);
+                    let chosen = reserve.and_then(|bytes| choose_destination(&|index| can_start(index, bytes)));
                     if reserve.is_none() && transfer.destinations.is_empty() {
                         self.record_blocked_repair(key, digest, file_bytes, reserved_bytes);
                     }
@@ -350,6 +427,10 @@ impl Planner<'_> {
             let transfer = self.resume_transfer(key, |destination| destination == owner);
             if self.is_stalled(&transfer) {
                 self.stalled_aggregators.insert(owner, "copies to it keep timing out");
+                let (copy_count, first_stalled_at) = (self.aggregators.iterate_copies(key).count(), self.now);
+                let first = StalledInput { first_owner: owner, first_stalled_at, copy_count, is_repeated: false };
+                let input = self.stalled_inputs.entry(key).or_insert(first);
+                input.is_repeated = input.first_owner != owner;
             }
             self.transfers.insert(key, Transfer { destinations: vec![owner], ..transfer });
         }
@@ -469,6 +550,7 @@ impl Leader {
             aggregators.plan_replicas(costs);
         }
         replication.third_copies.update_queues(state, aggregators, cold.get_third_copy_batch(), self.clock.get_now());
+        replication.update_link_failures(aggregators, state.get_live_round().map(|round| round.shape.round));
         let mut delivery_times = BTreeMap::new();
         for (&key, transfer) in &replication.transfers {
             let copied_at = transfer.destinations.iter().map(|&index| aggregators[index].copied_at).max().unwrap_or(0);
@@ -488,6 +570,9 @@ impl Leader {
             orders: BTreeMap::new(),
             delivery_times,
             stalled_aggregators: BTreeMap::new(),
+            paused: BTreeSet::new(),
+            stalled_inputs: &mut replication.stalled_inputs,
+            failed_links: &replication.failed_links,
             counts: &replication.third_copies.counts,
             next_round_bytes: replication.third_copies.reserve.count_next_round_bytes(),
             blocked_repairs: BTreeMap::new(),
@@ -499,6 +584,7 @@ impl Leader {
             planner.plan_checkpoints(live);
         }
         replication.stalled_aggregators = std::mem::take(&mut planner.stalled_aggregators);
+        planner.paused = aggregators.collect_waiting_aggregators(!planner.transfers.is_empty(), planner.now);
 
         // An aggregator whose sums are unknown probably still has them.
         let may_start_repairs = !aggregators.is_any_unknown();
@@ -541,7 +627,7 @@ impl Leader {
             planner.plan_move(destination, key, digest);
         }
 
-        let Planner { transfers, mut orders, repair_demand, .. } = planner;
+        let Planner { transfers, mut orders, repair_demand, paused, .. } = planner;
         replication.transfers = transfers;
         // Most plans see only some repairs, so a demand lasts until it lapses or no slice lacks a copy.
         let is_repaired = replication.repair_keys.is_empty() && cold.findings.is_empty();
@@ -549,7 +635,7 @@ impl Leader {
             let demand = Some(repair_demand).filter(|_| !is_repaired);
             replication.third_copies.reserve.repair_demand.set_value(demand, self.clock.get_now());
         }
-        replication.third_copies.add_orders(aggregators, &mut orders, self.clock.get_now());
+        replication.third_copies.add_orders(aggregators, &mut orders, &paused, self.clock.get_now());
         for (index, aggregator) in aggregators.iterate_entries_mut() {
             aggregator.set_copies(orders.remove(&index).unwrap_or_default());
         }

@@ -444,9 +444,11 @@ impl Leader {
             poll_ms,
             update_bytes: live.geometry.get_input_range(0..live.geometry.lane_count).end,
         };
+        let is_overdue = self.clock.get_wall_time() >= live.deadline_at_ms;
         let abort_reason = live
             .find_lost_input(round, &self.aggregators, now)
             .or_else(|| live.find_holder_timeout(round, &self.aggregators, limits.get_timeout_ms(), &self.clock))
+            .or_else(|| self.replication.find_unreachable_input(limits.get_timeout_ms(), now).filter(|_| is_overdue))
             .or_else(|| self.replication.find_divergence(id));
         let drops = live.sites.evaluate_sites(round, &mut self.aggregators, &limits, &self.clock);
         if let Some(deadline_at_ms) = extension {

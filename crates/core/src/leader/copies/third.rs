@@ -1,6 +1,6 @@
 //! Third copies of kept rounds. They follow the commit, and get only the space and bandwidth that rounds and repairs leave.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::copysets::{Copysets, Destinations};
 use super::counts::CopyCounts;
@@ -229,10 +229,12 @@ impl ThirdCopies {
     ///
     /// While sites upload, an aggregator receives one copy at a time, and starts none of a cold round. One that has fallen
     /// behind by a whole round receives as many as between rounds, so that rounds without a pause get their copies too.
+    /// A `paused` one only finishes its orders.
     pub fn add_orders(
         &mut self,
         aggregators: &Aggregators,
         orders: &mut BTreeMap<AggregatorIndex, Vec<CopyOrder>>,
+        paused: &BTreeSet<AggregatorIndex>,
         now: u64,
     ) {
         let is_uploading = |entry: &Aggregator| entry.get_active_progress().is_some_and(|it| it.remaining_bytes > 0);
@@ -262,7 +264,8 @@ impl ThirdCopies {
             let limit = if is_busy && !is_behind { BUSY_REPAIR_LIMIT } else { IDLE_REPAIR_LIMIT };
             for sum in next_sums.iter().take(limit) {
                 let is_running = aggregator.copies.iter().any(|order| order.sum == *sum);
-                if is_running || (is_behind || orders.len() < limit) && !(is_busy && is_cold(sum)) {
+                let may_start = !paused.contains(&index) && !(is_busy && is_cold(sum));
+                if is_running || may_start && (is_behind || orders.len() < limit) {
                     orders.extend(aggregators.build_copy_order(sum.key, sum.digest));
                     self.ordered_since.insert(index, ordered_since);
                 }

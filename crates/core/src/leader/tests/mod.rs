@@ -5,6 +5,7 @@ mod attempts;
 mod capacity;
 mod copies;
 mod copy_counts;
+mod cut_links;
 mod deadline;
 mod disk_space;
 mod disks;
