@@ -43,6 +43,7 @@ from tests.faults.sites import (
     make_site_late,
     run_site,
 )
+from tests.faults.status_audit import check_status_against_files
 from tests.faults.stored_sums import list_copies, list_leftover_files
 from tests.faults.training import Trainer
 from tests.support.cluster import Cluster
@@ -323,6 +324,8 @@ class _Harness:
         if self.options.checks_observations:
             self.observation_checker.check_measurements(has_restored=fault.kind in RESTORE_KINDS)
         self.wait_for_cleanup()
+        if not self.injector.has_planted_bug():
+            check_status_against_files(self.cluster)
 
     def prepare_round(self, generator: random.Random, fault: FaultPlan) -> dict[str, object]:
         """Returns further options. A restore loses the operator's changes, and other faults follow them."""

@@ -38,19 +38,32 @@ def list_copies(cluster: Cluster, round_number: int) -> list[dict]:
     return copies
 
 
-def count_copies(cluster: Cluster, nodes: Iterable[str] | None = None) -> dict[int, int]:
-    """Returns for each round on the disks of `nodes` how many of them have its rarest slice."""
-    holders = collections.defaultdict(set)
-    for node in cluster.list_nodes("aggregator") if nodes is None else nodes:
+def list_stored_slices(cluster: Cluster, nodes: Iterable[str]) -> set[tuple[tuple[int, int, str], str]]:
+    """Returns the round, the slice and the kind of each result or state file of `nodes`, with its node."""
+    files = set()
+    for node in nodes:
         directory = cluster.get_data_directory(node)
         # In this order, a file that moves to cold/ meanwhile is found at least once.
-        for path in (path for pattern in ("sums/*", "cold/*/*/*") for path in find_paths(directory, pattern)):
-            if match := _RESULT_PATH.fullmatch(str(path.relative_to(directory))):
-                holders[int(match["round"]), int(match["slice"]), match["kind"].lower()].add(node)
+        for path in (
+            path for pattern in ("*sums/*", "cold/*/*/*") for path in find_paths(directory, pattern)
+        ):
+            if match := _RESULT_PATH.search(str(path)):
+                files.add(((int(match["round"]), int(match["slice"]), match["kind"].lower()), node))
+    return files
+
+
+def count_holders(files: set[tuple[tuple[int, int, str], str]]) -> dict[int, int]:
+    """Returns for each round in `files` how many holders its rarest slice has."""
     counts: dict[int, int] = {}
-    for (round_number, *_), names in holders.items():
-        counts[round_number] = min(counts.get(round_number, len(names)), len(names))
+    for (round_number, *_), count in collections.Counter(key for key, _ in files).items():
+        counts[round_number] = min(counts.get(round_number, count), count)
     return counts
+
+
+def count_copies(cluster: Cluster, nodes: Iterable[str] | None = None) -> dict[int, int]:
+    return count_holders(
+        list_stored_slices(cluster, cluster.list_nodes("aggregator") if nodes is None else nodes)
+    )
 
 
 def list_holder_pairs(cluster: Cluster, round_number: int) -> list[list[str]]:
