@@ -26,3 +26,7 @@ damaged sum starts a verification of its whole disk. The background scrub takes 
 
 **Cost.** A drain or such a removal takes as long as the fullest other disk takes to read, and twice that during a round. A new leader repeats it for
 a node that is still draining or drained.
+
+**A cycle for the latest and pinned rounds.** One cycle over a long history takes days, and a round that committed meanwhile waited for the next. The leader now names the latest
+and the pinned rounds, with those that have their frozen tensors and files, and a second cycle reads only these, with another 2% of the disk's time. The window is shorter, and still
+exists. `test_scrub_of_a_long_history_delays_no_priority_round` tests it.
