@@ -1,5 +1,6 @@
 //! Copy orders: replicas of checkpoints, the inputs for a slice's new owner, and repairs and third copies of kept rounds.
 
+mod blocked;
 mod copysets;
 mod counts;
 mod reserve;
@@ -8,6 +9,7 @@ mod third;
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::blocked::BlockedRepairs;
 pub(super) use self::counts::{CopyCounts, Usage};
 pub(super) use self::reserve::{
     Demand, Expiring, Priority, collect_latest_rounds, collect_priority_rounds, split_by_priority,
@@ -24,7 +26,7 @@ use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
 use crate::ids::{RoundId, RoundSet, SliceIndex};
 use crate::protocol::assignment::{CopyOrder, HeldSum};
-use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
+use crate::protocol::report::{SUM_FILE_OVERHEAD_BYTES, TimeBreakdown};
 use crate::sum_name::{SumKey, SumName};
 
 /// How many repairs one aggregator is ordered to receive, between rounds and during one.
@@ -130,6 +132,17 @@ pub(super) fn find_kept_digest(state: &ClusterState, key: SumKey) -> Option<Dige
     Some(manifest.slices.get(key.slice.0 as usize)?.digest)
 }
 
+impl Aggregator {
+    /// Returns whether it has not run for most of the live round. Its few bytes keep its copies from timing out.
+    fn is_mostly_paused(&self) -> bool {
+        self.progress.as_ref().is_some_and(|progress| {
+            let TimeBreakdown { network_ms, resend_ms, site_ms, credit_ms, disk_ms, idle_ms } = progress.times;
+            progress.paused_ms
+                > PARTITION_TIMEOUT_MS.max(network_ms + resend_ms + site_ms + credit_ms + disk_ms + idle_ms)
+        })
+    }
+}
+
 impl Aggregators {
     pub(super) fn iterate_valid_copies(&self, key: SumKey, digest: Digest) -> impl Iterator<Item = SumCopy> + Clone {
         self.iterate_copies(key).filter(move |copy| copy.digest == digest)
@@ -200,9 +213,7 @@ struct Planner<'a> {
     counts: &'a CopyCounts,
     /// The space of an even share of the predicted round.
     next_round_bytes: u64,
-    /// For each aggregator, the space of the blocked repairs that it is to receive, and their number.
-    blocked_repairs: BTreeMap<AggregatorIndex, (u64, usize)>,
-    repair_demand: Demand,
+    blocked_repairs: Option<BlockedRepairs>,
 }
 
 impl Planner<'_> {
@@ -283,31 +294,13 @@ impl Planner<'_> {
             && self.has_repair_memory(index)
     }
 
-    /// Demands the space of a repair on the disk that has the most, once its surplus copies are deleted.
     fn record_blocked_repair(&mut self, key: SumKey, digest: Digest, file_bytes: u64, reserved_bytes: u64) {
-        let assess_disk = |&index: &AggregatorIndex| {
-            let (blocked_bytes, blocked_count) = self.blocked_repairs.get(&index).copied().unwrap_or_default();
-            if blocked_count >= IDLE_REPAIR_LIMIT
-                || !self.can_receive(index, key, digest)
-                || !self.has_repair_memory(index)
-            {
-                return None;
-            }
-            let needed_bytes = self.count_repair_reserve(index, reserved_bytes) + blocked_bytes + file_bytes;
-            let free_bytes = self.aggregators[index].get_free_bytes()?;
-            let count_spare_bytes = |usage| {
-                i128::from(free_bytes) + i128::from(self.counts.count_bytes(usage, index)) - i128::from(needed_bytes)
-            };
-            (count_spare_bytes(Usage::Stored) >= 0).then(|| (count_spare_bytes(Usage::Redundant), index, needed_bytes))
-        };
-        if let Some((_, index, needed_bytes)) = self.ring.iter().filter_map(assess_disk).max() {
-            let (blocked_bytes, blocked_count) = self.blocked_repairs.entry(index).or_default();
-            (*blocked_bytes, *blocked_count) = (*blocked_bytes + file_bytes, *blocked_count + 1);
-            self.repair_demand
-                .entry(index)
-                .and_modify(|bytes| *bytes = needed_bytes.max(*bytes))
-                .or_insert(needed_bytes);
-        }
+        let eligible =
+            self.ring.iter().filter(|&&index| self.can_receive(index, key, digest) && self.has_repair_memory(index));
+        let candidates =
+            Vec::from_iter(eligible.map(|&index| (index, self.count_repair_reserve(index, reserved_bytes))));
+        let blocked = self.blocked_repairs.get_or_insert_with(|| BlockedRepairs::new(self.aggregators, self.counts));
+        blocked.add_repair(&candidates, file_bytes, reserved_bytes);
     }
 
     /// Orders one more copy of a sum that has too few.
@@ -337,8 +330,9 @@ impl Planner<'_> {
         }
         let is_cut_off = |index: AggregatorIndex| {
             copies.clone().all(|copy| self.failed_links.contains(&[index.min(copy.holder), index.max(copy.holder)]))
+                || aggregators[index].is_mostly_paused()
         };
-        // The timeouts grow, so a destination that cannot dial the sources is replaced at once.
+        // The timeouts grow, so a destination that cannot dial the sources, or hardly runs, gets a second one at once.
         let needs_detour = transfer.destinations.iter().all(|&index| is_cut_off(index));
         if is_overdue || needs_detour {
             let file_bytes = source.byte_count + SUM_FILE_OVERHEAD_BYTES;
@@ -575,8 +569,7 @@ impl Leader {
             failed_links: &replication.failed_links,
             counts: &replication.third_copies.counts,
             next_round_bytes: replication.third_copies.reserve.count_next_round_bytes(),
-            blocked_repairs: BTreeMap::new(),
-            repair_demand: Demand::new(),
+            blocked_repairs: None,
         };
         if let (Some(live), Some(round)) = (&self.live, state.get_live_round()) {
             live.iterate_inputs(round).for_each(|input| planner.plan_input_copies(input));
@@ -627,7 +620,8 @@ impl Leader {
             planner.plan_move(destination, key, digest);
         }
 
-        let Planner { transfers, mut orders, repair_demand, paused, .. } = planner;
+        let Planner { transfers, mut orders, blocked_repairs, paused, .. } = planner;
+        let repair_demand = blocked_repairs.map(BlockedRepairs::into_demand).unwrap_or_default();
         replication.transfers = transfers;
         // Most plans see only some repairs, so a demand lasts until it lapses or no slice lacks a copy.
         let is_repaired = replication.repair_keys.is_empty() && cold.findings.is_empty();

@@ -35,7 +35,8 @@ impl Leader {
     fn list_destinations(&self, state: &ClusterState) -> Destinations {
         let (reserve, now) = (&self.replication.third_copies.reserve, self.clock.get_now());
         let can_move = state.has_feature_version(FeatureVersion::V8) && reserve.get_demand(now).is_some();
-        let working = self.aggregators.iterate_entries().filter(|(_, entry)| can_move && entry.can_own());
+        let can_receive = |entry: &Aggregator| can_move && entry.can_own() && entry.sums.len() < entry.get_sum_limit();
+        let working = self.aggregators.iterate_entries().filter(|(_, entry)| can_receive(entry));
         let count_bytes = |index| reserve.count_usable_bytes(&self.aggregators, index, Priority::Demanded, now);
         working.map(|(index, _)| (index, count_bytes(index))).filter(|&(_, byte_count)| byte_count > 0).collect()
     }

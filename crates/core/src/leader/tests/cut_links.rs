@@ -55,6 +55,19 @@ fn try_each_destination_once_and_without_a_timeout_while_they_cannot_dial_the_so
 }
 
 #[test]
+fn add_a_second_destination_at_once_beside_one_that_is_mostly_paused() {
+    for (idle_ms, expected_count) in [(20_000, 1), (1000, 2)] {
+        let mut harness = Harness::new(2, 6, 1);
+        harness.start_round(None);
+        harness.seal_sum(harness.fixture.build_chain()[0].name);
+        let index = harness.list_destinations(1)[0];
+        (harness.scripts[index].progress.paused_ms, harness.scripts[index].progress.times.idle_ms) = (9000, idle_ms);
+        harness.run_for(400);
+        assert_eq!(harness.list_destinations(1).len(), expected_count);
+    }
+}
+
+#[test]
 fn abort_after_the_deadline_if_no_owner_can_copy_an_input_from_its_holders() {
     let mut harness = Harness::new(2, 8, 1);
     harness.run_round();
