@@ -1,6 +1,7 @@
 """If the kept rounds fit in two copies beside the next round, it opens, and repairs and drains finish."""
 
 import os
+import signal
 import time
 
 import pytest
@@ -194,6 +195,32 @@ def test_round_is_refused_if_it_exceeds_a_shared_file_system(start_cluster, tmp_
     cluster = start_cluster(model_path, [1, 2], coordinators=1, aggregators=4)
     shared_image(cluster)
     assert cluster.run_command("round", "open").expect_error(EXIT_REFUSED)["error"] == "disk_full"
+
+
+def test_slices_may_exceed_an_even_share_of_a_shared_file_system(start_cluster, tmp_path, shared_image):
+    """Each of the 16 aggregators has a share of 14 MB, and each of the two slices 20 MB."""
+    model_path = save_random_tensors(tmp_path / "model.safetensors", weight=10_000_000)
+    cluster = start_cluster(model_path, [1], coordinators=1, aggregators=16, slices=2)
+    shared_image(cluster)
+    cluster.publish_models(model_path, 1)
+
+
+def test_round_that_nearly_fills_a_shared_file_system_outlasts_a_pause(start_cluster, tmp_path, shared_image):
+    """The running aggregator writes its slices meanwhile, so the other needs most of the free space."""
+    workload = Workload(tmp_path / "updates", [1, 2], 5_000_000)
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1, aggregators=2)
+    mount_point = shared_image(cluster)
+    statistics = os.statvfs(mount_point)
+    usable_bytes = (statistics.f_bavail - statistics.f_blocks // 20) * statistics.f_frsize
+    with (mount_point / "filler").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, usable_bytes - int(2.3 * workload.update_bytes))
+    round_number = cluster.open_round()
+    cluster.signal_node("aggregator-1", signal.SIGSTOP)
+    submits = workload.start_submits(cluster, round_number)
+    wait_until(lambda: list(mount_point.glob("sums/*")), "sealed sum")
+    wait_until(cluster.get_status, "timeout", lambda status: status["nodes"][1]["state"] == "down")
+    cluster.signal_node("aggregator-1", signal.SIGCONT)
+    workload.check_commit(cluster, round_number, submits)
 
 
 def test_spools_leave_the_reserve_of_a_shared_file_system(start_cluster, tmp_path, shared_image):

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use procfs::process::{MMPermissions, MMapPath, Process};
 use shardfold_core::protocol::report::{FileSystem, Resources};
+use shardfold_transport::release_free_heap;
 
 use crate::node::{Node, State, Usage};
 
@@ -35,14 +36,6 @@ pub async fn run_memory_checks(node: Arc<Node>) {
             let _ = tokio::task::spawn_blocking(release_free_heap).await;
             trimmed_at = Instant::now();
         }
-    }
-}
-
-fn release_free_heap() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: the call takes no pointer.
-    unsafe {
-        libc::malloc_trim(0);
     }
 }
 

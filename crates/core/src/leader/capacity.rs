@@ -159,7 +159,14 @@ impl Aggregator {
     /// report says otherwise.
     pub(super) fn get_available_bytes(&self) -> u64 {
         let repair_bytes = self.iterate_ordered_repairs().map(|sum| sum.byte_count + SUM_FILE_OVERHEAD_BYTES).sum();
-        self.get_free_bytes().map_or(u64::MAX, |free_bytes| free_bytes.saturating_sub(repair_bytes))
+        self.resources
+            .as_ref()
+            .map_or(u64::MAX, |resources| resources.disk_available_bytes.saturating_sub(repair_bytes))
+    }
+
+    /// Returns its share of `get_available_bytes`, if other aggregators use the same file system.
+    pub(super) fn get_granted_bytes(&self) -> u64 {
+        self.get_available_bytes().saturating_sub(self.count_withheld_bytes())
     }
 
     /// Includes the ordered third copies.
@@ -188,7 +195,14 @@ impl Leader {
         get_free_bytes: impl Fn(AggregatorIndex) -> u64,
     ) -> bool {
         let mut shares = Shares::new(&self.aggregators, costs.clone(), is_included);
-        shares.set_free_bytes(get_free_bytes);
+        // The shares of one file system need not be whole slices, as long as they suffice in all.
+        let count_borrowed_bytes =
+            |index| self.aggregators[index].count_withheld_bytes().min(costs.owner_bytes + costs.input_bytes);
+        let total_bytes = shares.entries.iter().map(|share| get_free_bytes(share.index)).fold(0, u64::saturating_add);
+        let may_borrow = total_bytes >= costs.count_peak_bytes();
+        shares.set_free_bytes(|it| {
+            get_free_bytes(it).saturating_add(if may_borrow { count_borrowed_bytes(it) } else { 0 })
+        });
         shares.can_hold_slices(costs.slice_count)
             || SizedPlanner::new(&self.aggregators, &shares).is_some_and(|planner| planner.can_hold_slices())
     }
@@ -208,12 +222,12 @@ impl Leader {
             slice_count,
             iterate_included().map(|(_, entry)| (&entry.spec, entry.get_slice_limit(costs.round_size))),
         )?;
-        if self.can_hold_round(&costs, is_included, |index| self.aggregators[index].get_available_bytes()) {
+        if self.can_hold_round(&costs, is_included, |index| self.aggregators[index].get_granted_bytes()) {
             return Ok(());
         }
         let [owner_bytes, replica_bytes] =
             [costs.owner_bytes + costs.input_bytes, costs.replica_bytes].map(|bytes| bytes * slice_count as u64);
-        let sizes = iterate_included().map(|(_, entry)| entry.get_available_bytes());
+        let sizes = iterate_included().map(|(_, entry)| entry.get_granted_bytes());
         let slot_count = sizes.map(|bytes| bytes / costs.replica_bytes).fold(0, u64::saturating_add);
         let (shortage, domains) = match slot_count >= slice_count as u64 {
             true => ("one copy only", "a new failure domain"),

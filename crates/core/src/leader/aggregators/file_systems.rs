@@ -1,4 +1,6 @@
 //! Divides the free space of a file system among the aggregators that share it. Each of them claims all that it may use.
+//!
+//! The shares limit openings, repairs, third copies and spools. The sums of an admitted round may use any of the space.
 
 use std::collections::BTreeMap;
 
@@ -9,9 +11,12 @@ use crate::protocol::report::{FileSystem, REPORT_INTERVAL_MS};
 impl Aggregator {
     /// Returns `Resources::disk_available_bytes`, without what other aggregators of its file system may use of that.
     pub fn get_free_bytes(&self) -> Option<u64> {
-        let resources = self.resources.as_ref()?;
-        let withheld_bytes = resources.file_system.map_or(0, |own| own.count_withheld_bytes(self.withheld_fraction));
-        Some(resources.disk_available_bytes.saturating_sub(withheld_bytes))
+        Some(self.resources.as_ref()?.disk_available_bytes.saturating_sub(self.count_withheld_bytes()))
+    }
+
+    pub fn count_withheld_bytes(&self) -> u64 {
+        let file_system = self.resources.as_ref().and_then(|resources| resources.file_system);
+        file_system.map_or(0, |own| own.count_withheld_bytes(self.withheld_fraction))
     }
 
     fn find_used_file_system(&self) -> Option<FileSystem> {

@@ -143,7 +143,8 @@ impl Aggregators {
 
     /// Returns the disk space that neither the slices nor the replicas of `aggregator` need in the live round.
     pub(in crate::leader) fn count_unreserved_bytes(&self, aggregator: &Aggregator) -> u64 {
-        aggregator.get_free_bytes().unwrap_or(0).saturating_sub(self.count_reserved_bytes(aggregator))
+        let available_bytes = aggregator.resources.as_ref().map_or(0, |resources| resources.disk_available_bytes);
+        available_bytes.saturating_sub(self.count_reserved_bytes(aggregator))
     }
 
     /// Returns the disk space that stays free, so that a failure can double the share of `aggregator`. Repairs and

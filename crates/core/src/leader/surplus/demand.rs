@@ -53,7 +53,7 @@ impl Leader {
             let ordered_bytes: u64 = orders.map(|sum| sum.byte_count + SUM_FILE_OVERHEAD_BYTES).sum();
             let surplus_bytes = ordered_bytes + counts.count_bytes(Usage::Surplus, index);
             if entry.can_store() {
-                let free_bytes = entry.get_available_bytes().saturating_add(surplus_bytes);
+                let free_bytes = entry.get_granted_bytes().saturating_add(surplus_bytes);
                 domains.entry(domain).or_default().free_bytes.insert(index, free_bytes);
             }
         }
@@ -160,7 +160,7 @@ impl Leader {
         }
         let live_costs = self.aggregators.replica_plan.costs.as_ref().filter(|_| self.is_round_waiting_for_space());
         let is_waiting = |costs: &&SliceCosts| {
-            !self.can_hold_round(costs, Aggregator::can_store, |index| self.aggregators[index].get_available_bytes())
+            !self.can_hold_round(costs, Aggregator::can_store, |index| self.aggregators[index].get_granted_bytes())
         };
         let costs = live_costs.or(self.surplus.waiting_costs.get_value(now).filter(is_waiting)).cloned();
         self.replication.third_copies.reserve.round_demand = match costs {
