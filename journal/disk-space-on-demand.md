@@ -35,6 +35,7 @@ therefore deletes nothing. Two seeded tests of 60 clusters each compare the answ
 **What failed.**
 
 - Owners first kept their copies of the latest round in all clusters, because a step would copy them back. That blocked exact fits without an optimizer. Now only a step's base is kept.
+- Moves for a repair first left a share free on their destination. An independent test, by a model, then had a drain that never ended, on disks with 1% to spare. They now leave what that repair would.
 - `rounds_until_disk_full` was first null while any cold round was unchecked, which a plain eviction can cause. It is now null only after a failure or an election.
 
 **Limits.**

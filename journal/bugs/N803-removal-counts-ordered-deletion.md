@@ -7,7 +7,8 @@
 **Cause.** A copy counted until a report lacked it. A verification withdrew the orders, but cannot recall an assignment that was sent.
 
 **Fix.** `is_copy_counted` decides for every count, and is false from the order on. Reports carry the applied assignment's serial, and a withdrawn order ends only
-with a report that follows the withdrawal. For an aggregator of 0.7.0 it ends when the copy is gone or the process restarts.
+with a report that follows the withdrawal. An aggregator of 0.7.0 reports no serial, so the leader logs an empty entry and waits for its version. The first fix lacked that,
+and an independent test, by a model, found such copies uncounted until a restart.
 
 An order to delete a quarantined file lasted until the file was gone, even if its replacement was lost meanwhile. Any change of the fingerprint now withdraws it.
 An assignment that was already sent still deletes that file, which had failed its verification and never counted.

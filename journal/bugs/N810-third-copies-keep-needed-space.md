@@ -13,4 +13,4 @@ either copy count. [The design](../disk-space-on-demand.md) has the details.
 **Cost.** A new leader may log one empty `ExpireRounds` before its first deletion.
 
 **Tests.** `test_third_copies_of_large_rounds_give_their_space_to_repairs`, `test_third_copies_give_their_space_to_a_publish_of_many_more_slices`,
-`test_disks_hold_as_many_rounds_after_a_replacement`, `finish_the_repairs_and_open_a_round_if_both_fit` and `delete_a_copy_only_once_the_other_holders_ignore_earlier_leaders`.
+`test_disks_hold_as_many_rounds_after_a_replacement`, `finish_the_repairs_if_they_fit_and_open_a_round_if_that_fits_too` and `delete_a_copy_only_once_the_other_holders_ignore_earlier_leaders`.

@@ -148,6 +148,11 @@ impl Aggregators {
         self.iterate_copies(key).filter(move |copy| copy.digest == digest)
     }
 
+    /// Returns the space that repairs leave on `index`: `reserved_bytes`, or that of the live round and its failover.
+    fn count_repair_reserve(&self, index: AggregatorIndex, reserved_bytes: u64) -> u64 {
+        reserved_bytes.max(2 * self.count_reserved_bytes(&self[index]))
+    }
+
     fn build_copy_order(&self, key: SumKey, digest: Digest) -> Option<CopyOrder> {
         let copies = self.iterate_valid_copies(key, digest);
         let SumCopy { byte_count, .. } = copies.clone().next()?;
@@ -273,11 +278,6 @@ impl Planner<'_> {
             && aggregator.slices.len() + aggregator.replica_count < aggregator.get_slice_limit(round_size)
     }
 
-    /// Returns the space that repairs leave on `index`: `reserved_bytes`, or that of the live round and its failover.
-    fn count_repair_reserve(&self, index: AggregatorIndex, reserved_bytes: u64) -> u64 {
-        reserved_bytes.max(2 * self.aggregators.count_reserved_bytes(&self.aggregators[index]))
-    }
-
     /// The slice limit is for the live round's slices, and a repair adds none.
     fn has_repair_memory(&self, index: AggregatorIndex) -> bool {
         self.aggregators[index].sums.len() + self.count_orders(index) < self.aggregators[index].get_sum_limit()
@@ -286,8 +286,9 @@ impl Planner<'_> {
     fn has_repair_space(&self, index: AggregatorIndex, key: SumKey, file_bytes: u64, reserved_bytes: u64) -> bool {
         let aggregator = &self.aggregators[index];
         // A replaced file gives its space back.
-        let reserved_bytes =
-            self.count_repair_reserve(index, if aggregator.has_quarantined(key) { 0 } else { reserved_bytes });
+        let reserved_bytes = self
+            .aggregators
+            .count_repair_reserve(index, if aggregator.has_quarantined(key) { 0 } else { reserved_bytes });
         let free_bytes = aggregator.get_free_bytes().unwrap_or(0).saturating_sub(reserved_bytes);
         free_bytes >= file_bytes
             && free_bytes - file_bytes >= self.count_ordered_bytes(index)
@@ -297,8 +298,9 @@ impl Planner<'_> {
     fn record_blocked_repair(&mut self, key: SumKey, digest: Digest, file_bytes: u64, reserved_bytes: u64) {
         let eligible =
             self.ring.iter().filter(|&&index| self.can_receive(index, key, digest) && self.has_repair_memory(index));
-        let candidates =
-            Vec::from_iter(eligible.map(|&index| (index, self.count_repair_reserve(index, reserved_bytes))));
+        let candidates = Vec::from_iter(
+            eligible.map(|&index| (index, self.aggregators.count_repair_reserve(index, reserved_bytes))),
+        );
         let blocked = self.blocked_repairs.get_or_insert_with(|| BlockedRepairs::new(self.aggregators, self.counts));
         blocked.add_repair(&candidates, file_bytes, reserved_bytes);
     }
@@ -621,12 +623,12 @@ impl Leader {
         }
 
         let Planner { transfers, mut orders, blocked_repairs, paused, .. } = planner;
-        let repair_demand = blocked_repairs.map(BlockedRepairs::into_demand).unwrap_or_default();
+        let repair_demand = blocked_repairs.and_then(BlockedRepairs::into_demand);
         replication.transfers = transfers;
         // Most plans see only some repairs, so a demand lasts until it lapses or no slice lacks a copy.
         let is_repaired = replication.repair_keys.is_empty() && cold.findings.is_empty();
-        if is_repaired || waiting_count == usize::MAX && !repair_demand.is_empty() {
-            let demand = Some(repair_demand).filter(|_| !is_repaired);
+        if is_repaired || waiting_count == usize::MAX && repair_demand.is_some() {
+            let demand = repair_demand.filter(|_| !is_repaired);
             replication.third_copies.reserve.repair_demand.set_value(demand, self.clock.get_now());
         }
         replication.third_copies.add_orders(aggregators, &mut orders, &paused, self.clock.get_now());

@@ -9,11 +9,11 @@ mod reclaim;
 
 use std::collections::BTreeMap;
 
-use super::Leader;
 use super::aggregators::{AggregatorIndex, Aggregators};
 use super::capacity::SliceCosts;
 use super::copies::{Expiring, iterate_digests};
-use crate::cluster::{Acceptance, ClusterState};
+use super::{Leader, ProposalId};
+use crate::cluster::{Acceptance, ClusterState, Command};
 use crate::digest::Digest;
 use crate::failure_domain::has_independent_pair;
 use crate::ids::{RoundId, RoundSet, Version};
@@ -115,6 +115,14 @@ impl Leader {
         if has_orders {
             self.cold.count_verified_round(&self.aggregators, &mut self.replication.third_copies.counts);
         }
+        if self.aggregators.request_confirmations(state.version) {
+            self.propose_new_version();
+        }
         self.order_quarantine_deletion(state);
+    }
+
+    /// The entry changes nothing else.
+    fn propose_new_version(&mut self) {
+        self.propose(ProposalId::Expire, Command::ExpireRounds(Vec::new()));
     }
 }

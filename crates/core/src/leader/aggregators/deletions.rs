@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::{Aggregator, AggregatorIndex, Aggregators};
+use crate::ids::Version;
 use crate::sum_name::SumKey;
 
 #[derive(Default)]
@@ -16,6 +17,8 @@ pub(in crate::leader) struct Deletions {
     withdrawn_serials: BTreeMap<SumKey, u64>,
     /// From the last report.
     applied_serial: Option<u64>,
+    /// A release before 0.8.0 reports no serial. No assignment above this version has a withdrawn order.
+    withdrawn_version: Option<Version>,
 }
 
 impl Aggregator {
@@ -42,11 +45,27 @@ impl Aggregators {
         if entry.deletions.surplus_sums == keys {
             return;
         }
+        entry.deletions.withdrawn_version = None;
         let Deletions { surplus_sums, withdrawn_serials, .. } = &mut entry.deletions;
         let withdrawn = surplus_sums.iter().filter(|key| keys.binary_search(key).is_err());
         withdrawn_serials.extend(withdrawn.map(|&key| (key, entry.serial.wrapping_add(2))));
         self.changed_keys.extend(&keys);
         (*surplus_sums, entry.is_assignment_changed, self.is_inventory_changed) = (keys, true, true);
+    }
+
+    /// Sends a later version to the aggregators that can confirm a withdrawal only by that. Returns whether the log needs one.
+    pub fn request_confirmations(&mut self, version: Version) -> bool {
+        let mut needs_version = false;
+        for (_, entry) in
+            self.iterate_entries_mut().filter(|(_, it)| it.is_up() && it.deletions.applied_serial.is_none())
+        {
+            if entry.deletions.withdrawn_serials.keys().any(|key| entry.sums.contains(key)) {
+                let is_later = *entry.deletions.withdrawn_version.get_or_insert(version) < version;
+                (entry.is_assignment_changed, needs_version) =
+                    (entry.is_assignment_changed || is_later, needs_version || !is_later);
+            }
+        }
+        needs_version
     }
 
     /// Call it after the sums of the report with `applied_serial` are applied.
@@ -57,7 +76,10 @@ impl Aggregators {
         let mut withdrawn_serials = std::mem::take(&mut self[index].deletions.withdrawn_serials);
         let is_confirmed = |key: &SumKey, &mut serial: &mut u64| match applied_serial {
             Some(applied) => !is_foreign && self.get_serial_offset(serial) <= self.get_serial_offset(applied),
-            None => !self[index].sums.contains(key),
+            None => {
+                let Aggregator { sums, deletions, applied_version, .. } = &self[index];
+                !sums.contains(key) || deletions.withdrawn_version.is_some_and(|version| version < *applied_version)
+            }
         };
         let keys = Vec::from_iter(withdrawn_serials.extract_if(.., is_confirmed).map(|(key, _)| key));
         self[index].deletions.withdrawn_serials = withdrawn_serials;

@@ -19,6 +19,8 @@ struct Disk {
 
 pub(super) struct BlockedRepairs {
     disks: BTreeMap<AggregatorIndex, Disk>,
+    /// The least space that one of them leaves free on its destination.
+    min_reserved_bytes: u64,
 }
 
 impl BlockedRepairs {
@@ -30,7 +32,7 @@ impl BlockedRepairs {
                     .map(|usage| free_bytes.saturating_add(counts.count_bytes(usage, index)));
             (index, Disk { surplus_free_bytes, redundant_free_bytes, max_free_bytes, ..Disk::default() })
         };
-        Self { disks: aggregators.build_ring().into_iter().map(describe_disk).collect() }
+        Self { disks: aggregators.build_ring().into_iter().map(describe_disk).collect(), min_reserved_bytes: u64::MAX }
     }
 
     /// Gives a repair to the candidate with the most space after deletions. Each has the space that it must keep free,
@@ -45,15 +47,18 @@ impl BlockedRepairs {
             (disk.repair_count < IDLE_REPAIR_LIMIT && needed_bytes <= max_bytes)
                 .then(|| (i128::from(disk.redundant_free_bytes) - i128::from(needed_bytes), index, reserved_bytes))
         };
-        if let Some((_, index, reserved_bytes)) = candidates.iter().filter_map(assess_disk).max() {
+        if let Some((_, index, own_reserved_bytes)) = candidates.iter().filter_map(assess_disk).max() {
+            self.min_reserved_bytes = self.min_reserved_bytes.min(reserved_bytes);
             let disk = self.disks.entry(index).or_default();
             (disk.repair_bytes, disk.repair_count) = (disk.repair_bytes + file_bytes, disk.repair_count + 1);
-            disk.reserved_bytes = disk.reserved_bytes.max(reserved_bytes);
+            disk.reserved_bytes = disk.reserved_bytes.max(own_reserved_bytes);
         }
     }
 
-    pub fn into_demand(self) -> Demand {
+    /// Returns the demand, unless it is empty, and the space that its moves leave on their destinations.
+    pub fn into_demand(self) -> Option<(Demand, u64)> {
         let chosen = self.disks.into_iter().filter(|(_, disk)| disk.repair_count > 0);
-        chosen.map(|(index, disk)| (index, disk.reserved_bytes + disk.repair_bytes)).collect()
+        let demand = Demand::from_iter(chosen.map(|(index, disk)| (index, disk.reserved_bytes + disk.repair_bytes)));
+        (!demand.is_empty()).then_some((demand, self.min_reserved_bytes))
     }
 }

@@ -104,7 +104,8 @@ pub(in crate::leader) struct DiskReserve {
     /// The round that is live, or that fits and is about to open.
     requested: Expiring<RoundSpace>,
     pub round_demand: Demand,
-    pub repair_demand: Expiring<Demand>,
+    /// With the space that its moves leave on their destinations.
+    pub repair_demand: Expiring<(Demand, u64)>,
     /// The slices of the current model, and the aggregators that can store them.
     slice_count: usize,
     aggregator_count: usize,
@@ -143,7 +144,9 @@ impl DiskReserve {
 
     /// A round that waits precedes the repairs.
     pub fn get_demand(&self, now: u64) -> Option<&Demand> {
-        Some(&self.round_demand).filter(|demand| !demand.is_empty()).or(self.repair_demand.get_value(now))
+        Some(&self.round_demand)
+            .filter(|demand| !demand.is_empty())
+            .or(self.repair_demand.get_value(now).map(|it| &it.0))
     }
 
     fn count_reserved_bytes(&self, aggregators: &Aggregators, index: AggregatorIndex, multiple: u64, now: u64) -> u64 {
@@ -161,14 +164,12 @@ impl DiskReserve {
         priority: Priority,
         now: u64,
     ) -> u64 {
-        let multiple = match priority {
-            // A copy that moves for a repair leaves space for the next round.
-            Priority::Demanded => u64::from(self.round_demand.is_empty()),
-            Priority::Other => priority as u64 + 1,
-            _ => priority as u64,
-        };
-        let free_bytes = aggregators[index].get_free_bytes().unwrap_or(0);
-        free_bytes.saturating_sub(self.count_reserved_bytes(aggregators, index, multiple, now))
+        let multiple = priority as u64 + u64::from(priority == Priority::Other);
+        let mut reserved_bytes = self.count_reserved_bytes(aggregators, index, multiple, now);
+        if let Some(&(_, byte_count)) = self.repair_demand.get_value(now).filter(|_| self.round_demand.is_empty()) {
+            reserved_bytes = reserved_bytes.max(aggregators.count_repair_reserve(index, byte_count));
+        }
+        aggregators[index].get_free_bytes().unwrap_or(0).saturating_sub(reserved_bytes)
     }
 
     /// Returns the aggregators that must give up their redundant copies of rounds with `priority`, in ascending order.

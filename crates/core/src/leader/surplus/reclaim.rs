@@ -8,16 +8,16 @@
 use std::collections::BTreeMap;
 
 use super::{SliceHolders, iterate_slice_holders};
-use crate::cluster::{Acceptance, ClusterState, Command};
+use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
 use crate::failure_domain::{are_independent, get_failure_domain};
 use crate::feature_version::FeatureVersion;
 use crate::ids::{RoundId, RoundSet};
+use crate::leader::Leader;
 use crate::leader::aggregators::{Aggregator, AggregatorIndex, compute_hash};
 use crate::leader::capacity::SliceCosts;
 use crate::leader::cold::compute_fingerprint;
 use crate::leader::copies::{Priority, Usage, split_by_priority};
-use crate::leader::{Leader, ProposalId};
 use crate::sum_name::SumKey;
 
 /// The space for moved copies on each aggregator.
@@ -174,8 +174,7 @@ impl Leader {
         let fence = self.surplus.first_version.filter(|_| state.has_feature_version(FeatureVersion::V8));
         while is_needed && let Some((round, priority)) = self.choose_reclaimed_round(state) {
             if Some(state.version) <= fence {
-                // The entry changes only the version.
-                self.propose(ProposalId::Expire, Command::ExpireRounds(Vec::new()));
+                self.propose_new_version();
                 self.surplus.round_to_verify = None;
                 return Vec::new();
             }

@@ -46,6 +46,19 @@ fn count_no_copy_from_its_deletion_order_until_a_report_follows_the_withdrawal()
 }
 
 #[test]
+fn count_the_copy_of_an_earlier_release_again_once_it_has_applied_a_later_version() {
+    let (mut cluster, third, holders) = Cluster::order_delayed_deletion();
+    let script = &mut cluster.harness.scripts[third];
+    (script.omits_serial, script.applied_version) = (true, Some(cluster.harness.fixture.state.version));
+    cluster.harness.scripts[holders[0]].is_silent = true;
+    cluster.run_for(5000);
+    assert_eq!(cluster.harness.get_status().tolerated_failure_count, Some(0));
+    cluster.harness.scripts[third].applied_version = None;
+    cluster.run_for(400);
+    assert_eq!(cluster.harness.get_status().tolerated_failure_count, Some(1));
+}
+
+#[test]
 fn refuse_to_remove_both_holders_beside_a_copy_whose_deletion_was_ordered() {
     let (mut cluster, _, holders) = Cluster::order_delayed_deletion();
     assert_eq!(cluster.try_removal(holders[0]), None);

@@ -86,16 +86,16 @@ fn open_a_round_exactly_if_it_fits_beside_two_copies_of_the_kept_rounds() {
 }
 
 #[test]
-fn finish_the_repairs_and_open_a_round_if_both_fit() {
-    for seed in 0..60 {
+fn finish_the_repairs_if_they_fit_and_open_a_round_if_that_fits_too() {
+    for seed in 0..120 {
         let mut random = StdRng::seed_from_u64(seed);
         let (mut cluster, round_count) = build_random_cluster(&mut random);
         let lost_index = random.random_range(0..cluster.harness.scripts.len());
         cluster.harness.scripts[lost_index].is_silent = true;
         cluster.draw_disk_sizes(&mut random);
-        while !cluster.can_hold_rounds(round_count + 1) {
+        while !cluster.can_hold_rounds(round_count + seed % 2) {
             let index = random.random_range(0..cluster.harness.scripts.len());
-            *cluster.disk_sizes.get_mut(&index).unwrap() += SLICE_COUNT;
+            *cluster.disk_sizes.get_mut(&index).unwrap() += 1;
         }
         let is_repaired = (0..300).any(|_| {
             cluster.run_for(1000);
@@ -103,6 +103,7 @@ fn finish_the_repairs_and_open_a_round_if_both_fit() {
         });
         assert!(is_repaired, "seed={seed} {}", cluster.describe_disks());
         cluster.run_for(3000);
-        assert_eq!(cluster.wait_for_opening(), None, "seed={seed} {}", cluster.describe_disks());
+        let expected = (!cluster.can_hold_rounds(round_count + 1)).then_some(ErrorCode::DiskFull);
+        assert_eq!(cluster.wait_for_opening(), expected, "seed={seed} {}", cluster.describe_disks());
     }
 }

@@ -45,6 +45,8 @@ struct Script {
     applied_version: Option<Version>,
     /// `None` follows the leader.
     applied_serial: Option<u64>,
+    /// As a release before 0.8.0 does.
+    omits_serial: bool,
     sums: BTreeSet<SumKey>,
     /// That of all its sums.
     digest: Digest,
@@ -127,7 +129,7 @@ impl Harness {
             holder: self.fixture.get_holder(index),
             sequence: self.sequence,
             applied_version: script.applied_version.unwrap_or(state.version),
-            applied_serial: script.applied_serial.or(serial),
+            applied_serial: script.applied_serial.or(serial).filter(|_| !script.omits_serial),
             sums: SumChanges { is_complete: true, added, cold: script.cold.clone(), ..SumChanges::default() },
             resources: script.resources.clone(),
             progress: Some(RoundProgress { round: state.last_round, ..script.progress.clone() }),
