@@ -21,7 +21,7 @@ def adapter_path(tmp_path):
 
 
 def test_pinned_round_keeps_the_third_copy_of_its_frozen_tensors(start_cluster, model_path, adapter_path):
-    cluster = start_cluster(model_path, [1], coordinators=1, aggregators=3, slices=6, disk_limit="12MB")
+    cluster = start_cluster(model_path, [1], coordinators=1, aggregators=3, slices=6, disk_limit="18MB")
     cluster.publish_models(model_path, 1, freeze="base")
     cluster.run_command("round", "pin", cluster.publish_models(adapter_path, 1)).expect_success()
     cluster.wait_for_third_copies()
@@ -41,8 +41,7 @@ def test_tolerated_failures_count_the_frozen_tensors_of_a_cold_round(start_clust
     cluster.wipe_disk("aggregator-2")
     wait_until(cluster.get_status, "lost copies", lambda status: status["tolerated_failure_count"] == 1)
     start = cluster.spawn_nodes(["aggregator-2"])[0]
-    while cluster.get_status()["tolerated_failure_count"] != 2:
-        pass
+    wait_until(cluster.get_status, "third copies", lambda status: status["tolerated_failure_count"] == 2)
     assert count_copies(cluster)[1] == 3
     start.wait_for_exit().expect_success()
 

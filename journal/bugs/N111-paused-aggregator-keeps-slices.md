@@ -17,7 +17,10 @@ Both slices had left the paused aggregator after 9 s. The review traced it to th
 of `max_ingress` at a time, so little arrived between two pauses. It now reads 250 ms. The test then passed 12 of 12 runs on a loaded machine, in 24 to 29 s with its setup.
 Without that change, 1 of 3 runs beside them failed.
 
-**What remains.** Nothing keeps copies away from such an aggregator, so it still delays the round. Twelve runs do not show that the limit always holds.
+**Copies.** Its few bytes kept the copies to it from timing out. A copy to an aggregator that has been paused for over 3 s, and for most of the round, now gets a second destination at once
+(`add_a_second_destination_at_once_beside_one_that_is_mostly_paused`).
+
+**What remains.** It still delays the round until its slices move, and as the only source of a sum. No series of runs shows that the limit always holds.
 
 **Tests.** `move_slices_from_a_mostly_paused_aggregator_although_the_others_finished_at_once`. The process test is an expected failure again, with its limits and workload unchanged:
 tests/known_issues/test_pauses.py.

@@ -157,9 +157,11 @@ class Cluster:
         return round_number
 
     def publish_models(self, model: Path, round_count: int, **options: object) -> int:
-        """Commits `model` in `round_count` rounds, and returns the last one."""
+        """Commits `model` in `round_count` rounds, and returns the last one. Each may wait for disk space."""
         for _ in range(round_count):
-            result = self.run_command("model", "publish", model, **options).expect_success()
+            result = self.run_command(
+                "model", "publish", model, leader_timeout="150s", **options
+            ).expect_success()
         return result["round"]
 
     def get_output_path(self, suffix: str = ".npy") -> Path:

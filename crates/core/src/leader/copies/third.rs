@@ -264,7 +264,7 @@ impl ThirdCopies {
             let limit = if is_busy && !is_behind { BUSY_REPAIR_LIMIT } else { IDLE_REPAIR_LIMIT };
             for sum in next_sums.iter().take(limit) {
                 let is_running = aggregator.copies.iter().any(|order| order.sum == *sum);
-                let may_start = !paused.contains(&index) && !(is_busy && is_cold(sum));
+                let may_start = !(paused.contains(&index) || is_busy && is_cold(sum));
                 if is_running || may_start && (is_behind || orders.len() < limit) {
                     orders.extend(aggregators.build_copy_order(sum.key, sum.digest));
                     self.ordered_since.insert(index, ordered_since);
