@@ -342,6 +342,35 @@ def test_suggested_commands_work(start_cluster, workload, page):
     expect(page.locator("#round-title")).to_have_text("Round 2")
 
 
+def test_page_outlasts_an_optimizer_round_and_many_aborts(cluster, workload, page):
+    base = cluster.run_command("model", "publish", workload.paths[1]).expect_success()["round"]
+    for site, loss in [(2, 97), (3, 70)]:
+        number = cluster.open_round([site], base=base, optimizer="nesterov", min_sites=1)
+        arguments = ["submit", workload.paths[site], f"--metric=loss={loss}"]
+        cluster.run_command(*arguments, site=site, round=number, base=base).expect_success()
+        base = number
+    for _ in range(20):
+        number = cluster.open_round(base=base, optimizer="nesterov")
+        cluster.run_command("round", "abort", number).expect_success()
+    page.goto(get_monitor_url(cluster, cluster.get_leader()))
+    expect(page.locator("#history tr").nth(1)).to_contain_text(f"{number}aborted")
+    expect(page.locator("#history tr")).to_have_count(21)
+    expect(page.locator("figure")).to_contain_text(f"70 in round {base}")
+    expect(page.locator("figure")).to_contain_text(f"from 97 in round {base - 1}")
+    [command] = re.findall("`shardfold ([^`]*)`", page.locator("#round-summary").inner_text())
+    assert "nesterov" in str(cluster.run_command(*command.split()).expect_success())
+
+
+def test_page_names_max_ingress_and_the_wait_for_the_opening(start_cluster, tmp_path, page):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=250_000)
+    cluster = start_cluster(workload.model_path, workload.sites, aggregators=2, max_ingress="100kB/s")
+    cluster.run_command("round", "abort", cluster.open_round()).expect_success()
+    workload.run_round(cluster)
+    page.goto(get_monitor_url(cluster, cluster.get_leader()))
+    expect(page.locator("#history")).to_contain_text("received at --max-ingress for most of the time")
+    expect(page.locator("#history")).to_contain_text("training and waiting for the opening")
+
+
 def test_page_fits_every_width(start_cluster, tmp_path, page):
     def lengthen_names(route) -> None:
         reply = route.fetch().json()

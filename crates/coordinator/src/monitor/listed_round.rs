@@ -15,6 +15,7 @@ use shardfold_core::ids::{RoundId, SiteId, UnixMillis};
 use shardfold_core::leader::{build_logged_explanation, build_round_view};
 use shardfold_core::metrics::MetricValues;
 use shardfold_core::protocol::view::{LISTED_ROUND_COUNT, RoundSummary, RoundView};
+use shardfold_core::update_kind::UpdateKind;
 
 #[derive(Serialize)]
 struct Exclusion {
@@ -40,6 +41,8 @@ pub(super) struct ListedRound {
     last_offer_site: Option<String>,
     outlier_sites: String,
     metrics: MetricValues,
+    /// The next round is refused unless it names its optimizer and its kind of updates.
+    has_step_options: bool,
     /// The record of a cold round never changes, except for the flags in `summary`.
     #[serde(skip)]
     is_cold: bool,
@@ -93,17 +96,22 @@ fn describe_round(state: &ClusterState, summary: RoundSummary) -> Option<ListedR
         findings: explanation.measurements.findings,
         last_offer_site: explanation.last_offer_site.map(|site| site.to_string()),
         outlier_sites: format_site_list(&outlier_sites),
+        has_step_options: view.optimizer.is_some() || view.updates == UpdateKind::Deltas,
         abort_reason: view.abort_reason,
         metrics: view.metrics.means,
     })
 }
 
-/// Returns the newest rounds first. It reads the history file for the cold rounds that `known_rounds` lacks.
+/// Returns the newest rounds, and then older commits until there are as many of those, whose metrics the page draws.
+/// It reads the history file for the cold rounds that `known_rounds` lacks.
 pub(super) fn list_rounds(state: &ClusterState, known_rounds: &[Arc<ListedRound>]) -> Vec<Arc<ListedRound>> {
     let build_row = |id| {
         let summary = state.load_summary(RoundId(id))?;
         let known = known_rounds.iter().find(|known| known.is_cold && known.summary == summary);
         known.cloned().or_else(|| describe_round(state, summary).map(Arc::new))
     };
-    state.collect_recorded_rounds().into_iter().rev().take(LISTED_ROUND_COUNT).filter_map(build_row).collect()
+    let recorded = state.collect_recorded_rounds();
+    let commits = recorded.iter().rev().filter(|&id| state.is_committed(RoundId(id))).take(LISTED_ROUND_COUNT);
+    let ids: BTreeSet<_> = recorded.iter().rev().take(LISTED_ROUND_COUNT).chain(commits).collect();
+    ids.into_iter().rev().filter_map(build_row).collect()
 }

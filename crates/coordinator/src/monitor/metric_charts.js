@@ -44,7 +44,8 @@ function createChart({ name, source, points }) {
   const line = createSvgElement("polyline", { points: positions.join(" ") });
   const attributes = { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": `${name} by round` };
   const summary = `${formatValue(last.value)} in round ${last.round} (${source})`;
-  const range = `${formatValue(minimum)} to ${formatValue(maximum)} since round ${points[0].round}`;
+  const bounds = `lowest ${formatValue(minimum)}, highest ${formatValue(maximum)}`;
+  const range = `from ${formatValue(values[0])} in round ${points[0].round}; ${bounds}`;
   return createElement(
     "figure",
     {},

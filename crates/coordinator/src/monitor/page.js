@@ -165,17 +165,21 @@ function drawTimes(status, nowMs) {
 }
 
 // Returns only commands that the cluster would accept. A warning names the cause of `opening_error`.
-function describeNextSteps({ leader, schedule, suspension, opening_error, latest_committed_round }, siteCount) {
+function describeNextSteps({ leader, schedule, suspension, opening_error, latest_committed_round }, siteCount, rounds) {
   if (!leader || schedule || suspension || opening_error) return "";
+  const last = rounds.find((round) => round.kind === "average" && round.invited_count > 0);
+  const start = last?.has_step_options
+    ? `open a round or set a schedule with the optimizer and the updates that \`shardfold round show ${last.round}\` lists`
+    : "start one round with `shardfold round open`, or all with `shardfold schedule set --every 20m`";
   const steps = [
     siteCount === 0 && "invite sites with `shardfold site invite 1-4`",
     !latest_committed_round && "commit the initial weights with `shardfold model publish FILE`",
-    siteCount > 0 && "start one round with `shardfold round open`, or all with `shardfold schedule set --every 20m`",
+    siteCount > 0 && start,
   ];
   return `Next: ${steps.filter(Boolean).join(", then ")}.`;
 }
 
-function drawRound(status, siteCount) {
+function drawRound(status, siteCount, rounds) {
   const { leader, live_round: round } = status;
   const isMeasured = Boolean(round) && round.done_fraction !== null;
   getElement("round-details").hidden = !isMeasured;
@@ -184,7 +188,7 @@ function drawRound(status, siteCount) {
   setContent("findings", createItems(round?.findings ?? []));
   if (!round) {
     setText("round-title", leader ? "No round is running" : "Whether a round is running is unknown");
-    return setText("round-summary", describeNextSteps(status, siteCount));
+    return setText("round-summary", describeNextSteps(status, siteCount, rounds));
   }
   const { state, offered_count, accepted_count, refused_count } = round.summary;
   setText("round-title", `Round ${round.summary.round}`);
@@ -280,7 +284,8 @@ function drawHistory(rounds, isCurrent) {
 
 async function refreshPage() {
   const response = await fetch("status.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const { node, now_ms, status, site_count, rounds, are_rounds_current } = parseStatus(await response.text());
+  const { node, now_ms, status, site_count, rounds, earlier_commits, are_rounds_current } = parseStatus(await response.text());
+  const allRounds = [...rounds, ...earlier_commits];
   clearTimeout(staleTimer);
   staleTimer = setTimeout(() => markStale("No answer"), STALE_AFTER_MS);
   listedRounds = rounds;
@@ -288,11 +293,11 @@ async function refreshPage() {
   drawSiteLookup(rounds);
   if (!status) return markStale("The leader does not answer");
   drawOverview(node, status);
-  drawRound(status, site_count);
+  drawRound(status, site_count, allRounds);
   drawTimes(status, status.now_ms ?? now_ms);
   drawThroughput(status);
   drawNodes(status);
-  drawMetricCharts(rounds, status.evaluations);
+  drawMetricCharts(allRounds, status.evaluations);
 }
 
 const createLegendEntry = (label, index) => createElement("span", {}, createElement("span", { className: `part-${index}` }), label);

@@ -9,7 +9,7 @@ use axum::http::{HeaderName, header};
 use axum::routing::get;
 use shardfold_core::identity::Identity;
 use shardfold_core::protocol::control::{Request, Response};
-use shardfold_core::protocol::view::ClusterStatus;
+use shardfold_core::protocol::view::{ClusterStatus, LISTED_ROUND_COUNT};
 use tokio::sync::Mutex;
 
 use super::check_health;
@@ -81,12 +81,14 @@ impl Page {
             self.history_reader.read_records(machine, move |state| contain_panic(|| list_rounds(state, &known_rounds)));
         *rounds = listed.await.unwrap_or_default();
         let site_count = machine.read_state().count_admitted_sites();
+        let (newest_rounds, earlier_commits) = rounds.split_at(rounds.len().min(LISTED_ROUND_COUNT));
         let json = serde_json::json!({
             "node": raft_node.name,
             "now_ms": get_wall_time(),
             "status": status,
             "site_count": site_count,
-            "rounds": *rounds,
+            "rounds": newest_rounds,
+            "earlier_commits": earlier_commits,
             "are_rounds_current": check_health(&self.service).is_ok(),
         });
         json.to_string()

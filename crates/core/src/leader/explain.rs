@@ -6,7 +6,7 @@ use super::live::LiveState;
 use super::period::measure_period;
 use crate::cluster::{ClusterState, Round, RoundMeasurements};
 use crate::ids::{NodeName, SiteId, UnixMillis};
-use crate::protocol::report::TimeBreakdown;
+use crate::protocol::report::{RoundProgress, TimeBreakdown};
 use crate::protocol::view::{Explanation, Measurements, Period, PeriodParts, QuorumView, RoundState};
 
 /// The most sites or aggregators in one list.
@@ -96,10 +96,11 @@ pub(super) fn list_logged_findings(round: &Round) -> Vec<String> {
 }
 
 fn describe_period(period: &Period) -> [String; 2] {
+    let training_label = if period.before_opening_ms > 0 { "training and waiting for the opening" } else { "training" };
     let describe_parts = |parts: PeriodParts| {
         let [download, training, hashing, upload] =
             [parts.download_ms, parts.training_ms, parts.hashing_ms, parts.upload_ms].map(format_seconds);
-        format!("download {download}, training {training}, hashing {hashing}, upload {upload}")
+        format!("download {download}, {training_label} {training}, hashing {hashing}, upload {upload}")
     };
     let [duration, before_opening] = [period.period_ms, period.before_opening_ms].map(format_seconds);
     let (count, mean, last) = (period.site_count, describe_parts(period.mean), describe_parts(period.last));
@@ -165,6 +166,11 @@ impl Leader {
         if round.is_live() {
             findings.extend(self.list_current_waits(live, round));
         }
+        let is_throttled = |progress: &RoundProgress| 2 * progress.throttled_ms > progress.times.get_busy_ms();
+        let throttled = self.aggregators.iterate_entries().filter(|(_, entry)| entry.progress.iter().any(is_throttled));
+        findings.extend(format_list(throttled.map(|(_, aggregator)| &aggregator.spec.name)).map(|names| {
+            format!("The cluster limited the uploads: {names} received at --max-ingress for most of the time.")
+        }));
         findings.extend(measured.stragglers.first().map(|straggler| {
             format!("Site {} delayed the round longest: {}.", straggler.site, format_seconds(straggler.lag_ms))
         }));
