@@ -14,8 +14,11 @@
 | The residual | Before its sum | It is discarded |
 | The base, its changed frozen tensors, and the pending deltas | On the thread of the saves after a load, and again at `submit` if the delta is computed from them | `submit` or `load_result` raises |
 
-**Cost.** Three to six more reads of the shard in each round, mostly from the page cache. Training pauses for one of them, unless the start is staged in memory. With 200 MB and no staleness, `submit` took 55, 66 and 77 ms, against 44, 51 and 53 ms in 0.7.0.
+The first fix read a download back for its CRC, which included any damage up to then. An independent test of it, by a model, found that. The CRC now comes from the bytes as they are written,
+unless the download has repeated a write.
+
+**Cost.** Two to five more reads of the shard in each round, mostly from the page cache. Training pauses for one of them, unless the start is staged in memory. With 200 MB and no staleness, `submit` took 55, 66 and 77 ms, against 44, 51 and 53 ms in 0.7.0.
 Those are alternating runs of `measure_site_cost.py` on 4 cores of a busy machine, and only 0.7.0 was a release build.
 Damage between that check and the digest of `submit` still passes.
 
-**Tests.** The four tests of damage in python/tests/test_site_loop_faults.py.
+**Tests.** The five tests of damage in python/tests/test_site_loop_faults.py.

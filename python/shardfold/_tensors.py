@@ -227,6 +227,26 @@ def check_skipped_memory(tensors: Mapping[str, Any], model: ModelDescription) ->
                 raise LayoutMismatchError(message, "layout_mismatch")
 
 
+def check_tied_views(tensors: Mapping[str, Any], get_tied: Callable[[], Mapping[str, str]]) -> None:
+    """Fails if two names of one stored tensor are different views of one memory, such as a transpose."""
+    pairs = [
+        (first, second)
+        for group in find_shared_groups(tensors)
+        for first, second in itertools.combinations(sorted(group), 2)
+        if tensors[first].shape == tensors[second].shape
+        if identify_memory(tensors[first]) != identify_memory(tensors[second])
+        if has_common_element(tensors[first], tensors[second])
+    ]
+    tied = get_tied() if pairs else {}
+    for first, second in pairs:
+        if tied.get(first, first) == tied.get(second, second):
+            message = (
+                f"the tensors {[first, second]} are different views of one memory, but the model ties them "
+                "as equal; store both, without the tie"
+            )
+            raise LayoutMismatchError(message, "layout_mismatch")
+
+
 def view_bytes(buffer: Any) -> memoryview:
     """The caller keeps the contiguous `buffer` allocated. Neither library exports BF16 as a Python buffer."""
     address = buffer.data_ptr() if is_instance(buffer, "torch", "Tensor") else buffer.ctypes.data
@@ -325,6 +345,8 @@ class HostTensors:
                 self.views[name] = self._build_view(name, tensor)
         _devices.wait_for_kernels(self._torch_tensors.values())
         self.shared_groups = find_shared_groups(name_tensors(tensors)) if is_target else []
+        if self.shared_groups and describe_model:
+            check_tied_views(name_tensors(tensors), lambda: describe_model()["tied"])
         if skip_frozen and self.shared_groups and describe_model:
             check_skipped_memory(name_tensors(tensors), describe_model())
         if any(map(is_staged, self._torch_tensors.values())):

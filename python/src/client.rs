@@ -87,6 +87,8 @@ struct UploadArguments {
     updates: Option<shardfold_core::update_kind::UpdateKind>,
     #[serde(default)]
     is_unchanged_allowed: bool,
+    #[serde(default)]
+    has_copied_values: bool,
     min_cohort: Option<std::num::NonZeroU32>,
     #[serde(default)]
     allowed_copy_globs: Vec<String>,
@@ -212,6 +214,7 @@ impl Client {
             base: arguments.base,
             updates: arguments.updates,
             is_unchanged_allowed: arguments.is_unchanged_allowed,
+            has_copied_values: arguments.has_copied_values,
             max_rate: parse_max_rate(arguments.max_rate)?,
             min_cohort: arguments.min_cohort,
             allowed_copy_globs: arguments.allowed_copy_globs,

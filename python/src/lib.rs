@@ -13,6 +13,7 @@ mod storage_file;
 mod strided;
 mod tensors;
 mod undo_log;
+mod written_checksum;
 
 use std::ffi::OsString;
 

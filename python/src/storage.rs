@@ -12,6 +12,7 @@ use shardfold_core::error::{Error, ErrorCode, Result};
 
 use crate::storage_file::StorageFile;
 use crate::strided::StridedMemory;
+use crate::written_checksum::WrittenChecksum;
 
 enum Medium {
     Memory(MmapRaw),
@@ -52,6 +53,19 @@ impl Storage {
     #[staticmethod]
     fn wrap_device_tensor(tensor: Py<PyAny>) -> Self {
         Self(Arc::new(Medium::Device(tensor)))
+    }
+
+    /// Begins to record the writes to a file.
+    fn start_checksum(&self) {
+        if let Medium::File(file) = &*self.0 {
+            file.replace_checksum(Some(WrittenChecksum::default()));
+        }
+    }
+
+    /// Returns the CRC-32 of the bytes that were written since, if those are exactly the ones from `start` to `end`.
+    fn finish_checksum(&self, start: usize, end: usize) -> Option<u32> {
+        let Medium::File(file) = &*self.0 else { return None };
+        file.replace_checksum(None)?.combine_extents(start..end)
     }
 
     /// Returns another Python object for the same bytes.

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use shardfold_core::error::{Error, ErrorCode, Result};
 
 use crate::strided::StridedMemory;
+use crate::written_checksum::WrittenChecksum;
 
 /// No file has a page here.
 const UNUSED_OFFSET: libc::off64_t = 1 << 62;
@@ -19,7 +20,8 @@ pub struct StorageFile {
     file: File,
     directory: PathBuf,
     /// The kernel serializes the writes to a file, and a thread that waits there spins. One that waits here sleeps.
-    write_lock: Mutex<()>,
+    /// It has a value while the writes are recorded.
+    write_lock: Mutex<Option<WrittenChecksum>>,
     /// The kernel reports such an error only once.
     writeback_error: OnceLock<Error>,
 }
@@ -43,11 +45,17 @@ impl StorageFile {
     }
 
     pub fn write_runs(&self, runs: &StridedMemory, offset: usize, bytes: &[u8]) -> Result<()> {
-        let _guard = self.write_lock.lock();
+        let mut checksum = self.write_lock.lock();
         runs.try_visit_runs(offset, bytes.len(), |position, range| {
+            checksum.iter_mut().for_each(|checksum| checksum.record_write(position, &bytes[range.clone()]));
             self.file.write_all_at(&bytes[range], position as u64)
         })
         .map_err(|error| self.build_error("write", error))
+    }
+
+    /// Returns the previous record of the writes.
+    pub fn replace_checksum(&self, checksum: Option<WrittenChecksum>) -> Option<WrittenChecksum> {
+        std::mem::replace(&mut self.write_lock.lock(), checksum)
     }
 
     fn read_cached_bytes(&self, position: usize, buffer: &mut [u8]) -> io::Result<()> {

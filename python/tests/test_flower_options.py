@@ -1,5 +1,7 @@
 """The strategy with a loop of its own, with other sites' rounds, and under `--read-access contributors`."""
 
+from copy import deepcopy
+
 import pytest
 from flwr.app import ConfigRecord
 from flwr.serverapp.strategy import DifferentialPrivacyClientSideFixedClipping
@@ -12,6 +14,7 @@ from test_flower_strategy import (
 
 import shardfold
 from shardfold.flower import ShardfoldFedAvg
+from tests.support.known_bugs import check_promise, known_bug
 
 
 def add_one(arrays):
@@ -53,3 +56,16 @@ def test_evaluation_that_no_node_may_read_is_refused(cluster):  # noqa: F811
     with pytest.raises(shardfold.InvalidInputError, match="fraction_evaluate=0"):
         wrapper.start(LocalGrid(cluster, add_one), build_record(build_ones("student")), 1)
     assert not operator.list_rounds()
+
+
+@known_bug("N953", "a node keeps its worker until the cutoff, so the nodes that wait for one are late")
+def test_nodes_that_share_one_worker_are_accepted(cluster):  # noqa: F811
+    class SerialGrid(LocalGrid):
+        def send_and_receive(self, messages, timeout=None):
+            self.assign_message_ids(messages)
+            return [self.deliver_message(deepcopy(message)) for message in messages]
+
+    strategy = ShardfoldFedAvg(profile=cluster.operator_profile, fraction_evaluate=0.0)
+    strategy.start(SerialGrid(cluster, add_one), build_record(build_ones("student")), 1, timeout=10)
+    with check_promise():
+        assert [view["accepted"] for view in strategy.rounds.values()] == [[1, 2]]

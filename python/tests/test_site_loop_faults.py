@@ -85,6 +85,21 @@ def test_delta_from_a_damaged_base_is_refused(cluster, operator, base, tmp_path)
     assert not operator.get_round(round)["offered"]
 
 
+def test_damage_during_the_download_is_refused(cluster, base, tmp_path):
+    def write_and_damage(*arguments, **options):
+        names = write_result(*arguments, **options)
+        damage_file(tmp_path / "rank-0-of-1/buffer-1")
+        return names
+
+    write_result = shardfold.Client._write_result
+    with (
+        patch.object(shardfold.Client, "_write_result", write_and_damage),
+        open_loop(cluster, state_directory=tmp_path) as loop,
+        pytest.raises(shardfold.InvalidInputError, match="has changed on the disk"),
+    ):
+        loop.load_result()
+
+
 def test_damaged_result_is_refused(cluster, base, tmp_path):
     with open_loop(cluster, state_directory=tmp_path) as loop:
         loop.load_result()
@@ -192,3 +207,16 @@ def test_search_for_the_residual_looks_up_missed_rounds_at_once(cluster, operato
     view = operator.open_round([1], base=latest, **OPTIONS)
     with patch.object(rounds, "find_round", find_with_others):
         assert rounds.find_last_contribution(client, view, first)["round"] == first
+
+
+def test_counter_that_wraps_around_is_submitted(cluster, operator):
+    model = {"weight": build_values(0), "queue_index": np.array([48], np.int64)}
+    round = operator.publish(model, new_layout=True)["round"]
+    with shardfold.SiteLoop(cluster.connect_site(1), model) as loop:
+        for index in (8, 0):
+            round = operator.open_round([1], base=round, **OPTIONS)["round"]
+            next(iter(loop))
+            model["weight"] += 1
+            model["queue_index"][0] = index
+            loop.submit()
+            assert (loop.load_result(), model["queue_index"][0]) == (round, index)

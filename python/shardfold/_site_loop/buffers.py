@@ -57,7 +57,7 @@ class Buffers(Shards):
             views[spec["name"]] = TensorView(dtype, item_size, offset, shape, strides, storage)
             offset += item_size * math.prod(shape)
         super().__init__(views, parts)
-        self.specs, self.line, self.file = specs, line, file
+        self.specs, self.line, self.file, self._storage = specs, line, file, storage
         self.checksum: int | None = None
         """The CRC-32 of the views' bytes, if the pass that wrote them has computed it."""
 
@@ -65,6 +65,19 @@ class Buffers(Shards):
         if self.checksum is None:
             self.checksum = compute_checksum(self.values())
         return self.checksum
+
+    @contextmanager
+    def record_checksum(self) -> Iterator[None]:
+        """Sets a file's `checksum` to that of the bytes that the block writes, which are all of them."""
+        self._storage.start_checksum()
+        try:
+            yield
+        finally:
+            self.checksum = self._storage.finish_checksum(
+                len(self.line), len(self.line) + count_bytes(self.specs)
+            )
+        if self.file:  # After a repeated write, it is known only from the file.
+            self.compute_checksum()
 
     def is_intact(self) -> bool:
         """Returns False if the file has changed since the computation of `checksum`."""

@@ -15,7 +15,7 @@ from shardfold._site_loop.copies import (
 )
 from shardfold._site_loop.model import LocalModel
 from shardfold._site_loop.worker import MAX_RETRY_DELAY_SECONDS, Worker
-from shardfold._tensors import check_skipped_memory
+from shardfold._tensors import check_skipped_memory, check_tied_views
 from shardfold.errors import RefusedError
 from shardfold.views import ModelDescription
 
@@ -137,6 +137,7 @@ class Downloader:
 
         def check_tensors() -> None:
             model.check_precision()
+            check_tied_views(shards, lambda: {**description["tied"], **self._tied})
             model.check_frozen_shapes()
             if self._skip_frozen:
                 check_skipped_memory(shards, description)
@@ -146,9 +147,8 @@ class Downloader:
                 collective.exchange.gather_results("the check of the tensors", check_tensors)
             else:
                 check_tensors()
-            client._write_result(result, targets, collective, **self._options)
-        if updated.file:
-            updated.compute_checksum()
+            with updated.record_checksum():
+                client._write_result(result, targets, collective, **self._options)
         opened_at_ms = client.get_round(result.round)["opened_at_ms"]
         return Base(result.round, opened_at_ms, description, buffers, local_description, updated)
 

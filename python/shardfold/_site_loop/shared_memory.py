@@ -3,6 +3,7 @@
 A block follows its tensor's row-major order, so a transposed view or a slice has other blocks and scales.
 """
 
+import ctypes
 from collections.abc import Mapping, Sequence
 from itertools import combinations
 from typing import Any, NamedTuple
@@ -77,9 +78,10 @@ def round_shared_values(
 
     rounded: dict[str, TensorView] = {}
     for element_count, views in ranges if dtype.startswith("mx") else ():
-        memory = allocate_view([element_count])
+        # A file would take a system call for each element of a transposed view.
+        memory = (ctypes.c_float * element_count)()
         views = {
-            name: view._replace(address=memory.address + view.address, storage=memory.storage)
+            name: view._replace(address=ctypes.addressof(memory) + view.address)
             for name, view in views.items()
         }
         for name, view in views.items():

@@ -57,6 +57,7 @@ class Uploader:
         on_change: Callable[[], None],
     ) -> None:
         self._worker = worker
+        worker.client._has_copied_values = True
         self._store = store
         self._feedback = feedback
         self._last_round = last_round

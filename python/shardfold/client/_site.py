@@ -98,6 +98,8 @@ class Client:
         self._connect_timeout = format_duration(connect_timeout)
         self._native_client: _native.Client | None = None
         self._channel = "call"
+        # `SiteLoop` computes its deltas itself, and subtracts nothing from a copied tensor.
+        self._has_copied_values = False
         self._check_cancellation: Callable[[], None] | None = None
         self._get_native()
 
@@ -274,6 +276,7 @@ class Client:
             base=base,
             updates=updates,
             is_unchanged_allowed=bool(allow_unchanged),
+            has_copied_values=self._has_copied_values,
             min_cohort=min_cohort,
             allowed_copy_globs=convert_globs(allow_copied),
             metrics=metrics,
@@ -460,6 +463,7 @@ class Client:
                     skip_frozen,
                     restore_on_error,
                     lambda: written_rounds.append(result.round),
+                    tied,
                 )
             storages = watch_storages(target, written_names)
             del target, collective
@@ -487,9 +491,14 @@ class Client:
         skip_frozen: bool = False,
         has_backup: bool = False,
         on_complete: Callable[[], None] = lambda: None,
+        tied: Mapping[str, str] = {},
     ) -> set[str]:
         """Returns the names of the tensors that it has written."""
-        describe_model = partial(self.describe_model, result.round)
+
+        def describe_model() -> ModelDescription:
+            model = self.describe_model(result.round)
+            return {**model, "tied": {**model["tied"], **tied}}
+
         view_tensors = partial(
             HostTensors, is_target=True, describe_model=describe_model, skip_frozen=skip_frozen
         )

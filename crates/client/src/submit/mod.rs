@@ -63,6 +63,8 @@ pub struct SubmitOptions {
     pub updates: Option<UpdateKind>,
     /// `submit` offers weights that equal the base, and a delta of zeros.
     pub is_unchanged_allowed: bool,
+    /// The caller has taken the copied tensors from its model itself, so a lower counter is no difference from the base.
+    pub has_copied_values: bool,
     /// `submit` refuses a round whose `min_sites` is lower, and no mask is computed from fewer sites. That keeps an
     /// update from being read out of a small round. It is off because a high value excludes the site from rounds and turns off
     /// masks: turn it on if the update is confidential. See journal/access-rules.md.
@@ -88,6 +90,7 @@ impl Default for SubmitOptions {
             base: None,
             updates: None,
             is_unchanged_allowed: false,
+            has_copied_values: false,
             min_cohort: None,
             allowed_copy_globs: Vec::new(),
             metrics: MetricValues::new(),

@@ -49,7 +49,9 @@ impl Client {
             check.comparison = Some(Arc::new(self.start_base_comparison(view.round, options.base).await?));
         }
         // Without an optimizer the result is a delta too, to which the zeros may belong.
-        if let Some(base) = options.base.filter(|_| check.is_delta && view.optimizer.is_some()) {
+        if let Some(base) =
+            options.base.filter(|_| check.is_delta && view.optimizer.is_some() && !options.has_copied_values)
+        {
             check.differenced_tensor =
                 self.find_differenced_tensor(source, base, !options.is_unchanged_allowed).await?;
         }
