@@ -19,6 +19,6 @@ unless the download has repeated a write.
 
 **Cost.** Two to five more reads of the shard in each round, mostly from the page cache. Training pauses for one of them, unless the start is staged in memory. With 200 MB and no staleness, `submit` took 55, 66 and 77 ms, against 44, 51 and 53 ms in 0.7.0.
 Those are alternating runs of `measure_site_cost.py` on 4 cores of a busy machine, and only 0.7.0 was a release build.
-Damage between that check and the digest of `submit` still passes.
+Damage between that check and the digest of `submit` still passes, and has an expected failure. Closing that needs a CRC from the client's own read.
 
-**Tests.** The five tests of damage in python/tests/test_site_loop_faults.py.
+**Tests.** The tests of damage in python/tests/test_site_loop_faults.py.

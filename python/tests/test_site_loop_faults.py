@@ -9,6 +9,7 @@ from support import SUM_OF_DELTAS, TIMEOUT_SECONDS, wait_until
 
 import shardfold
 from shardfold._site_loop import rounds
+from tests.support.known_bugs import check_promise, known_bug
 
 pytestmark = pytest.mark.timeout(TIMEOUT_SECONDS)
 
@@ -70,6 +71,22 @@ def test_update_that_is_damaged_before_its_offer_is_trained_again(cluster, opera
         assert not operator.get_round(round)["offered"]
         run_iteration(loop, build_values(2))
     np.testing.assert_equal(fetch_values(operator, round), build_values(2))
+
+
+@known_bug("N930", "damage between the loop's check of an update and the digest of submit enters the result")
+def test_update_that_is_damaged_after_its_check_enters_no_round(cluster, operator, base, tmp_path):
+    def damage_and_submit(*arguments, **options):
+        damage_file(tmp_path / "rank-0-of-1/1.tensors")
+        return submit(*arguments, **options)
+
+    round, submit = operator.open_round([1], base=base, **OPTIONS)["round"], shardfold.Client.submit
+    with (
+        patch.object(shardfold.Client, "submit", damage_and_submit),
+        open_loop(cluster, state_directory=tmp_path) as loop,
+    ):
+        run_iteration(loop, 1)
+    with check_promise():
+        assert not loop.receipts or set(fetch_values(operator, round)) == {1}
 
 
 def test_delta_from_a_damaged_base_is_refused(cluster, operator, base, tmp_path):
