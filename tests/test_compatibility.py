@@ -221,6 +221,9 @@ def test_stored_features_are_unchanged_and_their_schedule_continues(stored_clust
         # A restore loses the record of readers.
         if command != "audit readers" or not is_restored:
             lines = features.read_lines(cluster, command)[: len(stored)]
+            if command == "audit readers" and manifest["release"] != "0.7.0":
+                # The coordinators know that they run on a copy.
+                stored = [record | {"is_complete": False} for record in stored]
             assert select_stored_keys(lines, stored) == stored, command
 
     paths = features.list_update_paths(tmp_path)

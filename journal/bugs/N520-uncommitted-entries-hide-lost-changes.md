@@ -19,5 +19,8 @@ version suspends the cluster, and the timeline then ends before that version. A 
 
 **Not proven:** that the original failure had this cause. Its former leader would have needed three uncommitted entries.
 
+The test's case in which the leader survives was later repeated 120 times with 0.6.0, which lacks the fix, and 120 times with 0.8.0, with the logs of failures kept. It ran 20 at a time on 5 cores, at a load of up
+to 330. In half of the runs each coordinator was also paused for 0.1 to 1.2 s about every 3 s, because a stall makes a leader propose an entry. All 240 passed, so load alone did not reproduce it.
+
 **Tests.** `test_uncommitted_entries_of_a_deposed_leader_do_not_hide_lost_changes` in `tests/test_restore_evidence.py`, where the revoked site read the rounds before the fix,
 and `longer_log_of_a_deposed_leader_does_not_hide_the_changes_of_its_successor` in `crates/core/src/cluster/merge_tests.rs`. The simulator's log has no terms.

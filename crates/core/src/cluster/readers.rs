@@ -127,6 +127,26 @@ impl ClusterState {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::cluster::Command;
+    use crate::cluster::tests::Fixture;
+
+    /// An expected failure.
+    #[test]
+    #[should_panic(expected = "known bug D5")]
+    fn readers_of_the_first_round_outlast_the_limit() {
+        let (mut fixture, site) = (Fixture::new(1, 2, 1), SiteId(1));
+        for _ in 0..=MAX_ROUND_COUNT {
+            fixture.run_round();
+            let (rounds, reader) = (vec![fixture.state.last_round], Identity::Site { site, generation: 0 });
+            fixture.commit(Command::RecordReader { rounds, reader });
+            if let Some(last_round) = fixture.state.find_eviction_limit() {
+                fixture.commit(Command::EvictRounds { last_round });
+            }
+        }
+        let records = fixture.state.list_reader_records(RoundId(0));
+        assert_eq!(records[1].sites, [site]);
+        assert_eq!(records[0].sites, [site], "known bug D5");
+    }
 
     #[test]
     fn either_limit_evicts_the_round_without_recent_readers() {

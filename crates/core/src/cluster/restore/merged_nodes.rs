@@ -19,6 +19,10 @@ impl ClusterState {
     pub fn check_node_names(&self, lost_logs: &[(MetadataHead, Configuration)]) -> Result<()> {
         let mut specs: BTreeMap<_, _> = self.iterate_nodes().map(|spec| (&spec.name, spec)).collect();
         let mut conflicts = BTreeSet::new();
+        // A later state of this log has already chosen between two machines.
+        for (_, log) in lost_logs.iter().take(1).filter(|(_, log)| self.timelines.is_prefix_of(&log.timelines)) {
+            specs.extend(log.nodes.values().map(|node| (&node.spec.name, &node.spec)));
+        }
         for Node { spec, .. } in lost_logs.iter().flat_map(|(_, log)| log.nodes.values()) {
             let kept = specs.entry(&spec.name).or_insert(spec);
             if !is_same_machine(kept, spec) {
