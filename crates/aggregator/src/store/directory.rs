@@ -16,7 +16,7 @@ use shardfold_core::ids::DiskId;
 
 use super::cold::ColdStore;
 use super::is_unreadable;
-use super::record::{VERSIONED_FORMAT_VERSION, decode_record, encode_record, encode_record_as};
+use super::record::{VERSIONED_FORMAT_VERSION, decode_record_up_to, encode_record, encode_record_as};
 use super::work_file::{delete_file, list_own_files, open_direct};
 use crate::buffer::PAGE_BYTES;
 use crate::metadata::read_head;
@@ -121,7 +121,7 @@ impl DataDirectory {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             page => page?,
         };
-        let record = match decode_record::<DiskRecord>(&stored_page) {
+        let record = match decode_record_up_to::<DiskRecord>(VERSIONED_FORMAT_VERSION, &stored_page) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 DiskRecord { disk: DiskId(rand::random()), cluster, feature_version: None }
             }

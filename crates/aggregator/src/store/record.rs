@@ -33,12 +33,16 @@ pub fn encode_record_as(format_version: u32, value: &impl Serialize, page: &mut 
 
 /// A damaged record is `InvalidData`, and an intact one of a later release is `Unsupported`.
 pub fn decode_record<T: DeserializeOwned>(page: &[u8]) -> io::Result<T> {
+    decode_record_up_to(FORMAT_VERSION, page)
+}
+
+pub fn decode_record_up_to<T: DeserializeOwned>(max_format_version: u32, page: &[u8]) -> io::Result<T> {
     if page.len() != PAGE_BYTES || !page.starts_with(MAGIC) || page[CRC_OFFSET..] != compute_crc(page) {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "the header is damaged"));
     }
     let read_u32 = |offset: usize| u32::from_le_bytes(*page[offset..].first_chunk().expect("the page is whole"));
     let (version, length) = (read_u32(8), read_u32(12) as usize);
-    if version > VERSIONED_FORMAT_VERSION {
+    if version > max_format_version {
         let message = format!("format_version={version} is from a later release, which this one cannot read");
         return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }

@@ -140,6 +140,7 @@ fn detect_a_damaged_header_and_a_changed_length() {
 fn distinguish_a_later_format_version_from_damage() {
     let (root, directory) = create_directory();
     let stored = write_sum(&directory, true);
+    directory.record_feature_version(shardfold_core::feature_version::FeatureVersion::V8).unwrap();
     drop(directory);
     raise_format_version(stored.get_path());
     assert_eq!(read_header(stored.get_path()).unwrap_err().kind(), ErrorKind::Unsupported);
@@ -147,7 +148,7 @@ fn distinguish_a_later_format_version_from_damage() {
     let record_path = root.path().join("disk");
     raise_format_version(&record_path);
     let record = fs::read(&record_path).unwrap();
-    assert!(describe_refusal(root.path(), CA_CERTIFICATE).contains("format_version=3 is from a later release"));
+    assert!(describe_refusal(root.path(), CA_CERTIFICATE).contains("format_version=4 is from a later release"));
     assert_eq!(fs::read(record_path).unwrap(), record);
 }
 
