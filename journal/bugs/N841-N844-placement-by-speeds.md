@@ -14,4 +14,4 @@
 **Cost.** A new leader forgets the speeds, so its first round on unequal machines is like a cluster's first. A publish to an aggregator behind a firewall
 ends the other uploads before those slices move.
 
-**Tests.** `crates/simulator/tests/fleet.rs`, of which two fail on the old rule; `tests/test_periods.py`; and the last six tests of `leader/tests/placement.rs`.
+**Tests.** `crates/simulator/tests/fleet.rs`, of which two fail on the old rule; `tests/test_periods.py`; and the tests of uneven shares, speeds and warnings in `leader/tests/placement.rs`.
