@@ -256,3 +256,17 @@ def test_only_slice_moves_past_several_unreachable_aggregators(start_cluster, wo
         for site in workload.sites:
             cluster.network.cut_link(f"site-{site}", cluster.get_listen_ports(node))
     workload.run_round(cluster)
+
+
+def test_slices_leave_an_aggregator_that_reports_but_receives_no_large_assignment(start_cluster, tmp_path):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=1_000_000)
+    options = {"coordinators": 1, "slices": 1024, "site_timeout": "10s"}
+    cluster = start_cluster(workload.model_path, workload.sites, isolated=True, **options)
+    cluster.network.set_mtu(9000)
+    cluster.run_command("model", "publish", workload.model_path).expect_success()
+    cluster.wait_for_third_copies()
+    ports = cluster.get_listen_ports(cluster.get_leader())
+    cluster.network.drop_large_link_packets("aggregator-0", ports, 8950, ends=["sport"])
+    round_number = cluster.open_round()
+    workload.check_commit(cluster, round_number, workload.start_submits(cluster, round_number))
+    assert any("its assignment has not reached it" in line for line in read_coordinator_logs(cluster))

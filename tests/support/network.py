@@ -114,10 +114,12 @@ class Network:
         for match in [dialled, *(f"tcp {end} {port}" for port in listen_ports)]:
             self._run_nft(f"add rule inet faults input {match} meta length > {max_bytes} drop")
 
-    def drop_large_link_packets(self, name: str, ports: Iterable[int], max_bytes: int) -> None:
-        """Like `cut_link`, for only the packets above `max_bytes`."""
+    def drop_large_link_packets(
+        self, name: str, ports: Iterable[int], max_bytes: int, ends: Collection[str] = ("sport", "dport")
+    ) -> None:
+        """Like `cut_link`, for only the packets above `max_bytes`. `ends` selects their direction."""
         dialled = f"ct mark {self._get_group_id(name)}"
-        for match in (f"{dialled} tcp {end} {port}" for port in ports for end in ("sport", "dport")):
+        for match in (f"{dialled} tcp {end} {port}" for port in ports for end in ends):
             self._run_nft(f"add rule inet faults input {match} meta length > {max_bytes} drop")
 
     def limit_ingress(self, ports: Iterable[int], megabits_per_second: float | None) -> None:

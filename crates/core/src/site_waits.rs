@@ -137,6 +137,13 @@ impl WaitTracker {
         (self.delivered_at, self.max_payload_bytes) = (Some(self.now), self.max_payload_bytes.max(byte_count));
     }
 
+    /// Counts `byte_count` bytes as delivered by `site` that are no part of a payload's uncompressed size.
+    pub fn record_overhead(&mut self, site: SiteId, byte_count: u64) {
+        let state = self.states.entry(site).or_default();
+        state.delivered_bytes += byte_count;
+        state.recent_rate.bytes += byte_count as f64;
+    }
+
     pub fn advance_time(&mut self, tick: WaitTick, demands: Vec<Demand>) {
         // An aggregator that was cut off from the leader has waited for sites that had been told to disconnect.
         if tick.share_bytes == 0 {

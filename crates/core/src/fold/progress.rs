@@ -12,6 +12,7 @@ use super::{Context, Load, TICK_INTERVAL};
 use crate::ids::{SiteId, SliceIndex};
 use crate::protocol::report::{PassProgress, RoundProgress, TimeBreakdown};
 use crate::site_waits::{Demand, REPLY_TIMEOUT, WaitTick, WaitTracker};
+use crate::update_kind::UpdateDtype;
 
 /// A longer gap between ticks means that the aggregator itself was paused or starved, which is charged to no site.
 const MAX_COUNTED_TICK: Duration = TICK_INTERVAL.saturating_mul(4);
@@ -25,7 +26,7 @@ const MIN_ASSUMED_CAPACITY: f64 = 10e6;
 #[derive(Default)]
 pub(super) struct ProgressMeter {
     pub waits: WaitTracker,
-    pub masked_bytes: u64,
+    masked_bytes: u64,
     ticked_at: Duration,
     received_bytes: u64,
     resent_bytes: u64,
@@ -51,6 +52,15 @@ impl ProgressMeter {
         self.resent_bytes += if is_resent { byte_count } else { 0 };
         self.resend_balance += if is_resent { byte_count as i64 } else { -(byte_count as i64) };
         self.waits.record_payload(site, byte_count);
+    }
+
+    /// Masked lanes take more of a link than as many lanes of a whole block, which shares its scales. The site's wait counts
+    /// the lanes that a block would have carried in `wire_bytes`.
+    pub fn record_lanes(&mut self, site: SiteId, (byte_count, wire_bytes): (u64, u64), dtype: UpdateDtype) {
+        self.record_payload(site, byte_count, true);
+        self.masked_bytes += byte_count;
+        let equivalent_bytes = (wire_bytes as f64 / dtype.get_encoded_fraction()) as u64;
+        self.waits.record_overhead(site, equivalent_bytes.saturating_sub(byte_count));
     }
 
     pub fn handle_tick<B: BlockBuffer>(
@@ -192,4 +202,23 @@ fn list_demands<B>(context: &Context<B>, snapshot: &Snapshot) -> Vec<Demand> {
         demands.insert(index, Demand { site: state.id, member_index, is_connected, is_awaited: true, remaining_bytes });
     }
     demands
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn extend_the_allowance_by_the_wire_size_of_masked_lanes() {
+        // 32 lanes take 17 bytes in a whole block, and 19 as masked lanes.
+        let (mut meter, site, share_bytes) = (ProgressMeter::default(), SiteId(1), 128 * 1700);
+        let demand = Demand { site, member_index: 0, is_connected: true, is_awaited: true, remaining_bytes: 0 };
+        let tick = WaitTick { elapsed: Duration::from_secs(1), ingress_bytes: 1, share_bytes, is_throttled: false };
+        meter.record_payload(site, share_bytes, false);
+        meter.record_lanes(site, (share_bytes, 19 * 1700), UpdateDtype::Mxfp4);
+        meter.waits.advance_time(tick, vec![demand]);
+        let resend_fraction = meter.waits.build_report().waits[0].resend_fraction;
+        assert!((resend_fraction - 19.0 / 17.0).abs() < 1e-4, "resend_fraction={resend_fraction}");
+        assert_eq!(meter.masked_bytes, share_bytes);
+    }
 }

@@ -475,8 +475,7 @@ impl<B: BlockBuffer> RoundFold<B> {
             Payload::Lanes(lanes, length, mut digests) => {
                 digests.content_hash.take_if(|_| !state.offer.has_content_proof);
                 let Some(task) = state.take_lane_request(address, length) else { return false };
-                progress.record_payload(site, length as u64, true);
-                progress.masked_bytes += length as u64;
+                progress.record_lanes(site, (length as u64, lanes.len() as u64), state.offer.update_dtype);
                 sums.handle_lanes(context, (task, address.block), site, (lanes, digests));
             }
         }

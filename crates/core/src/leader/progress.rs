@@ -46,6 +46,7 @@ fn estimate_owner_ms(remaining_bytes: u64, recent_rate: f64, received_bytes: u64
 
 impl Leader {
     /// Returns the time that the slowest owner or the slowest sending site still needs, or `None` while no bytes arrive.
+    /// It leaves out the sites that the deadline is about to drop.
     pub(super) fn estimate_remaining_ms(&self, live: &LiveState, round: &Round) -> Option<u64> {
         let started_at_ms = round.first_offer_at_ms.unwrap_or(round.opened_at_ms);
         let elapsed_ms = self.clock.get_wall_time().saturating_sub(started_at_ms);
@@ -57,9 +58,16 @@ impl Leader {
         for (_, owner) in self.aggregators.iterate_entries() {
             let Some(progress) = owner.get_active_progress() else { continue };
             let rate = owner.get_site_ingress_rate();
-            owner_ms =
-                owner_ms.max(estimate_owner_ms(progress.remaining_bytes, rate, progress.received_bytes, elapsed_ms));
-            for wait in progress.wait_report.waits.iter().filter(|wait| wait.is_connected) {
+            let waits = progress.wait_report.waits.iter();
+            let is_omitted = |wait: &&SiteWait| live.sites.expected_drops.binary_search(&wait.site).is_ok();
+            // With only such sites left, the rate is theirs.
+            let omitted_count = waits.clone().filter(is_omitted).count();
+            if omitted_count == 0 || omitted_count < progress.wait_report.awaited_count as usize {
+                let omitted_bytes: u64 = waits.clone().filter(is_omitted).map(|wait| wait.remaining_bytes).sum();
+                let remaining_bytes = progress.remaining_bytes.saturating_sub(omitted_bytes);
+                owner_ms = owner_ms.max(estimate_owner_ms(remaining_bytes, rate, progress.received_bytes, elapsed_ms));
+            }
+            for wait in waits.filter(|wait| wait.is_connected && !is_omitted(wait)) {
                 backlogs.entry(wait.site).or_default().add_wait(wait);
             }
         }

@@ -464,8 +464,13 @@ impl Leader {
                 respond(Response::Reported { is_resync_needed, withheld_fraction })
             }
             Request::PollAssignment { holder, cursor } => {
-                let aggregator = &self.aggregators[self.aggregators.find_current(holder)?];
-                if cursor.serial == aggregator.serial || cursor.version > state.version {
+                let index = self.aggregators.find_current(holder)?;
+                let is_current = cursor.serial == self.aggregators[index].serial || cursor.version > state.version;
+                // An exclusion ends only with a round.
+                let pending_cursor = (!is_current && self.live.is_some()).then_some(*cursor);
+                self.aggregators.record_assignment(index, pending_cursor, self.clock.get_now());
+                let aggregator = &self.aggregators[index];
+                if is_current {
                     wait_or_respond(may_wait, Topic::Aggregator(holder.node.clone()), || Response::Pending)
                 } else {
                     respond(Response::Assignment(Box::new(self.build_assignment(state, aggregator, *cursor))))

@@ -5,6 +5,7 @@
 
 use super::{Aggregator, AggregatorIndex, Aggregators, Liveness};
 use crate::ids::{Holder, Incarnation, SliceIndex};
+use crate::protocol::assignment::AssignmentCursor;
 
 /// A punctual aggregator is down after this long without a report. A report is late after half of it.
 const REPORT_TIMEOUT_MS: u64 = 2000;
@@ -12,6 +13,14 @@ const REPORT_TIMEOUT_MS: u64 = 2000;
 pub(in crate::leader) const OVERLOAD_TIMEOUT_MS: u64 = 15_000;
 /// Where load cannot explain them, failures to reach an aggregator must only outlast a reconnection.
 pub(in crate::leader) const PARTITION_TIMEOUT_MS: u64 = 3000;
+
+/// An assignment that the leader has sent, and that the aggregator has not applied.
+#[derive(Clone, Copy)]
+pub(super) struct PendingAssignment {
+    /// That of the polls which it answers.
+    cursor: AssignmentCursor,
+    first_sent_at: u64,
+}
 
 impl Aggregator {
     pub fn is_report_late(&self, now: u64) -> bool {
@@ -47,6 +56,21 @@ impl Aggregators {
     /// After an outage, every site of a live round dials the leader at once, which delays the owners' reports.
     pub fn expect_late_reports(&mut self, now: u64) {
         self.iterate_entries_mut().for_each(|(_, entry)| entry.late_at = Some(now));
+    }
+
+    /// Records a poll that gets an assignment, or none for `None`. An aggregator whose path loses large packets still reports,
+    /// but keeps polling with the same `cursor`.
+    pub fn record_assignment(&mut self, index: AggregatorIndex, cursor: Option<AssignmentCursor>, now: u64) {
+        let pending = self[index].pending_assignment.filter(|pending| Some(pending.cursor) == cursor);
+        self[index].pending_assignment =
+            pending.or(cursor.map(|cursor| PendingAssignment { cursor, first_sent_at: now }));
+        let Some(pending) = pending else { return };
+        // An outage of all its traffic, or of most aggregators' calls, has its own timeouts.
+        let waited_ms = now - pending.first_sent_at.max(self[index].responsive_since);
+        let is_confirmed = self[index].is_up() && self[index].applied_version == pending.cursor.version;
+        if waited_ms >= OVERLOAD_TIMEOUT_MS && is_confirmed && !self.are_calls_delayed(now) {
+            self.exclude_aggregator(index, &format!("its assignment has not reached it for {waited_ms} ms"), now);
+        }
     }
 
     /// Call it before `holder` replaces the known one.

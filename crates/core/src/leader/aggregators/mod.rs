@@ -110,6 +110,7 @@ pub(super) struct Aggregator {
     pub replaced_sums: Vec<SumKey>,
     pub serial: u64,
     is_assignment_changed: bool,
+    pending_assignment: Option<liveness::PendingAssignment>,
 }
 
 impl Aggregator {

@@ -12,6 +12,7 @@ use fixedbitset::FixedBitSet;
 use super::{DropCause, Observation, Review, SiteMonitor, SiteRecord, iterate_current_reports};
 use crate::error::ErrorCode;
 use crate::ids::SiteId;
+use crate::leader::aggregators::AggregatorIndex;
 use crate::protocol::report::SiteWait;
 use crate::site_waits::REPLY_TIMEOUT;
 use crate::units::{format_duration, format_rate};
@@ -50,9 +51,10 @@ impl SiteWait {
 
     /// Returns how much longer the site has taken than the rate allows that sends all its bytes in `total_ms`.
     /// Its longest pause is left to the site timeout, except for the part beyond `max_pause_ms` once `total_ms` have passed.
-    fn compute_lag_ms(&self, total_ms: u64, max_pause_ms: u64) -> u64 {
+    /// `share_factor` is that of `Review::compute_share_factor`.
+    fn compute_lag_ms(&self, total_ms: u64, max_pause_ms: u64, share_factor: f64) -> u64 {
         let pause_ms = self.peak_silent_ms.min(if self.wait_ms < total_ms { u64::MAX } else { max_pause_ms });
-        let scheduled_ms = total_ms as f64 * self.sent_bytes as f64 / self.get_total_bytes();
+        let scheduled_ms = total_ms as f64 * (share_factor * self.sent_bytes as f64 / self.get_total_bytes()).min(1.0);
         self.wait_ms.saturating_sub(pause_ms).saturating_sub(scheduled_ms as u64)
     }
 
@@ -71,6 +73,17 @@ impl Review<'_> {
         self.limits.deadline_at_ms.saturating_sub(self.round.get_offer_time(site))
     }
 
+    /// Returns the owner's share over the mean one, and at least 1. A site divides its uplink equally, so a larger owner
+    /// receives at that much less than its required rate until the smaller ones have finished.
+    fn compute_share_factor(&self, aggregator: AggregatorIndex) -> f64 {
+        let mean_bytes = self.mean_share_bytes.get_or_init(|| {
+            let shares = || self.aggregators.iterate_meters().map(|(_, progress)| progress.share_bytes as f64);
+            shares().sum::<f64>() / shares().count().max(1) as f64
+        });
+        let share_bytes = self.aggregators[aggregator].progress.as_ref().map_or(0, |progress| progress.share_bytes);
+        (share_bytes as f64 / mean_bytes.max(1.0)).max(1.0)
+    }
+
     fn get_overtime_ms(&self, limit: TimeLimit) -> u64 {
         if limit == TimeLimit::Overtime { self.round.get_max_overtime_ms() } else { 0 }
     }
@@ -81,11 +94,12 @@ impl Review<'_> {
 
     /// Returns whether the site is so far behind that it may be dropped. During the round's outages, it may have been unable to
     /// learn its targets.
-    fn is_far_behind(&self, limit: TimeLimit, wait: &SiteWait) -> bool {
+    fn is_far_behind(&self, limit: TimeLimit, &Observation { aggregator, wait, .. }: &Observation) -> bool {
         let planned_at_ms = self.round.opened_at_ms.saturating_add(self.round.planned_deadline_ms);
         let outage_ms = self.limits.deadline_at_ms.saturating_sub(planned_at_ms);
         let (total_ms, timeout_ms) = (self.compute_total_ms(limit, wait), self.limits.get_max_lag_ms());
-        wait.compute_lag_ms(total_ms, timeout_ms) > timeout_ms.saturating_add(outage_ms)
+        wait.compute_lag_ms(total_ms, timeout_ms, self.compute_share_factor(aggregator))
+            > timeout_ms.saturating_add(outage_ms)
             && !wait.is_catching_up(total_ms)
     }
 
@@ -161,7 +175,11 @@ impl SiteMonitor {
                 let mut indexes = sites.remove(&site).unwrap_or_default();
                 for &Observation { aggregator, wait, .. } in observations {
                     let total_ms = wait.add_resend_time_ms(allowance_ms).saturating_add(review.get_overtime_ms(limit));
-                    let lag_ms = wait.compute_lag_ms(total_ms, review.limits.get_max_lag_ms());
+                    let lag_ms = wait.compute_lag_ms(
+                        total_ms,
+                        review.limits.get_max_lag_ms(),
+                        review.compute_share_factor(aggregator),
+                    );
                     if u128::from(lag_ms) > REPLY_TIMEOUT.as_millis() {
                         indexes.grow_and_insert(aggregator.0);
                     } else if indexes.contains(aggregator.0) {
@@ -183,6 +201,27 @@ impl SiteMonitor {
         sites.filter(|(_, indexes)| indexes.intersection_count(&owners) >= min_count).map(|(&site, _)| site).collect()
     }
 
+    /// Returns the sites that will be dropped early if they keep their rates, in ID order.
+    pub(super) fn list_expected_drops(&self, review: &Review) -> Vec<SiteId> {
+        let mut sites = BTreeSet::new();
+        let has_enough_offers = review.round.members.len() >= MIN_OFFER_COUNT;
+        for limit in [TimeLimit::Overtime].into_iter().chain(has_enough_offers.then_some(TimeLimit::Allowance)) {
+            let lagging_sites = self.list_lagging_sites(review, limit);
+            let kept_count = review.round.members.len() - review.round.dropped_count as usize;
+            let is_late = |&site: &SiteId| {
+                let mut waits = review.get_observations(site).iter().map(|observation| observation.wait);
+                waits.any(|wait| !wait.is_catching_up(review.compute_total_ms(limit, wait)))
+            };
+            if !lagging_sites.is_empty()
+                && kept_count >= lagging_sites.len() + review.round.min_sites as usize
+                && review.are_few(lagging_sites.iter().copied())
+            {
+                sites.extend(lagging_sites.into_iter().filter(is_late));
+            }
+        }
+        sites.into_iter().collect()
+    }
+
     pub(super) fn collect_late_sites(&self, review: &Review) -> BTreeMap<SiteId, DropCause> {
         let mut causes = BTreeMap::new();
         if !self.is_delay_common {
@@ -202,8 +241,7 @@ impl SiteMonitor {
     fn collect_slow_sites(&self, review: &Review, limit: TimeLimit) -> BTreeMap<SiteId, DropCause> {
         let find_candidate = |(site, observations): (&SiteId, &'_ Vec<Observation>)| {
             let record = self.records.get(site).filter(|_| self.lagging_sites.0[limit as usize].contains_key(site))?;
-            let mut far_behind =
-                observations.iter().filter(|observation| review.is_far_behind(limit, observation.wait));
+            let mut far_behind = observations.iter().filter(|observation| review.is_far_behind(limit, observation));
             let first = far_behind.next()?;
             // One connection's rate is too noisy.
             let is_confirmed = 2 * (1 + far_behind.count()) >= observations.len();

@@ -127,6 +127,8 @@ struct Review<'a> {
     is_cluster_reachable: bool,
     /// The union of the reports' `responsive_ranges`, in ID order.
     responsive_ranges: OnceCell<Vec<(SiteId, SiteId)>>,
+    /// The mean `RoundProgress::share_bytes` of the working owners.
+    mean_share_bytes: OnceCell<f64>,
 }
 
 impl<'a> Review<'a> {
@@ -179,6 +181,8 @@ pub(super) struct SiteMonitor {
     pub awaited_sites: Vec<SiteId>,
     /// The sites from which needed bytes have stopped arriving.
     pub suspects: Vec<SiteId>,
+    /// The sites that are so slow that the round will not wait for them, in ID order.
+    pub expected_drops: Vec<SiteId>,
     /// The cluster may be why sites are missing, so the site timeout is prolonged.
     pub is_delay_common: bool,
     /// A suspect's read of its update hangs, so all sites should test theirs.
@@ -212,7 +216,10 @@ impl SiteMonitor {
         record.pending_read_ms = if record.bytes_sent == report.bytes_sent { report.pending_read_ms } else { 0 };
         record.blocked_ms = record.blocked_ms.min(record.pending_read_ms);
         record.bytes_sent = report.bytes_sent;
-        record.min_upload_ms = Some(record.min_upload_ms.unwrap_or(u64::MAX).min(report.min_upload_ms));
+        // Before its first block, a site does not know how much narrowing and compression remove.
+        if report.bytes_sent > 0 {
+            record.min_upload_ms = Some(record.min_upload_ms.unwrap_or(u64::MAX).min(report.min_upload_ms));
+        }
         record.record_paths(report, aggregators, now);
         (record.heartbeat_at, record.absent_ms, record.is_responsive) = (Some(now), 0, false);
         self.record_probe_result(site, report, now);
@@ -246,11 +253,13 @@ impl SiteMonitor {
             suspected_aggregators,
             is_cluster_reachable: false,
             responsive_ranges: OnceCell::new(),
+            mean_share_bytes: OnceCell::new(),
         };
         review.is_cluster_reachable = self.review_probes(&review);
         self.advance_timeouts(&review);
         self.record_stragglers(&review);
         self.record_lagging_sites(&review);
+        self.expected_drops = self.list_expected_drops(&review);
 
         let mut causes = BTreeMap::new();
         if aggregators.can_replicate() {

@@ -39,7 +39,11 @@ impl Uploads {
     }
 
     fn with_options(site_count: u64, overtime_ms: u64, min_sites: u32) -> Self {
-        let mut harness = Harness::new(site_count, 2, 2);
+        Self::with_aggregators(2, site_count, overtime_ms, min_sites)
+    }
+
+    fn with_aggregators(aggregator_count: usize, site_count: u64, overtime_ms: u64, min_sites: u32) -> Self {
+        let mut harness = Harness::new(site_count, aggregator_count, aggregator_count as u32);
         harness.scripts.iter_mut().for_each(|script| script.resources.upload_connection_limit = 1000);
         let (cutoff_ms, deadline_ms, max_overtime_ms) = (150_000, 200_000, Some(overtime_ms));
         harness.fixture.open_round(RoundOptions {
@@ -420,4 +424,30 @@ fn steady_latency_between_coordinators_is_no_outage() {
     }
     let round = harness.fixture.get_round();
     assert_eq!((round.state, round.outage_ms), (crate::protocol::view::RoundState::Closed, 0));
+}
+
+/// Site 2 needs 190 s of its 200. Both reporting owners have 1.5 times the mean share, so they first get two thirds of their rate.
+#[test]
+fn keep_a_site_that_divides_its_uplink_equally_among_unequal_shares() {
+    let mut uploads = Uploads::with_aggregators(3, 8, 0, 2).offer_all();
+    uploads.finished_count = 1;
+    let shares = [0, SHARE_BYTES, SHARE_BYTES];
+    uploads.harness.scripts.iter_mut().zip(shares).for_each(|(script, bytes)| script.progress.share_bytes = bytes);
+    uploads.run_for(199, |site, second| match site {
+        2 => Activity::Sending(if second <= 140 { 285 } else { 95 }),
+        _ => Activity::Sending(5),
+    });
+    assert_eq!((uploads.drops, uploads.remaining_bytes[1]), (Vec::new(), 0));
+}
+
+#[test]
+fn estimate_no_end_from_a_site_that_the_deadline_will_drop() {
+    for (upload_seconds, expected_ms) in [(2000, None), (100, Some(45_000..61_000))] {
+        let mut uploads = Uploads::start_all();
+        uploads.run_for(40, |site, _| Activity::Sending(if site == 2 { upload_seconds } else { 20 }));
+        let remaining_ms = uploads.harness.get_status().live_round.unwrap().remaining_ms;
+        assert!(uploads.drops.is_empty());
+        let is_expected = expected_ms.map_or(remaining_ms.is_none(), |range| range.contains(&remaining_ms.unwrap()));
+        assert!(is_expected, "upload_seconds={upload_seconds} remaining_ms={remaining_ms:?}");
+    }
 }

@@ -550,3 +550,37 @@ fn warn_of_a_late_owner_that_no_disk_can_relieve_and_of_a_slow_one() {
         assert!(warnings.iter().any(|it| it.starts_with(expected) && it.contains(&get_name(0))), "{warnings:?}");
     }
 }
+
+#[test]
+fn move_the_slices_of_an_aggregator_that_reports_but_keeps_asking_for_one_assignment() {
+    let mut harness = Harness::new(2, 4, 12);
+    harness.start_round(None);
+    harness.scripts[..2].iter_mut().for_each(|script| script.applied_version = Some(Default::default()));
+    harness.run_scripted(17, |harness, elapsed_ms| {
+        assert!(elapsed_ms > 14_000 || harness.count_slices() == [3; 4], "elapsed_ms={elapsed_ms}");
+        for (index, serial) in [(0, 0), (1, 2 * elapsed_ms)] {
+            let (holder, cursor) =
+                (harness.fixture.get_holder(index), AssignmentCursor { serial, ..Default::default() });
+            harness.call(&Identity::Aggregator(get_name(index)), Request::PollAssignment { holder, cursor });
+        }
+    });
+    assert_eq!(harness.count_slices(), [0, 4, 4, 4]);
+}
+
+#[test]
+fn keep_no_low_speed_of_an_aggregator_that_reaches_the_median_rate_once_the_others_have_finished() {
+    for (last_speed, expected_count) in [(0.2, 2), (2.0, 8)] {
+        let mut harness = start_timed_round([0.2, 1.0, 1.0, 1.0]);
+        harness.scripts.iter_mut().for_each(|script| script.is_unthrottled = true);
+        advance_timed_round(&mut harness, 15);
+        let rate = last_speed * harness.scripts[1].mean_rate;
+        harness.run_scripted(4, |harness, _| {
+            let progress = &mut harness.scripts[0].progress;
+            (progress.received_bytes, progress.times.site_ms) =
+                (progress.received_bytes + rate as u64, progress.times.site_ms + 1000);
+            harness.scripts[1..].iter_mut().for_each(|script| script.progress.times.idle_ms += 1000);
+        });
+        harness.finish_pass(0);
+        assert_eq!(harness.count_slices()[0], expected_count, "last_speed={last_speed}");
+    }
+}

@@ -292,10 +292,20 @@ fn drop_sites_whose_own_rate_limits_miss_the_deadline() {
     let mut harness = start_harness();
     harness.run_scripted(601, |harness, _| {
         for (site, min_upload_ms) in [(1, 590_000), (2, 610_000), (3, 610_000)] {
-            harness.poll_site(site, SiteReport { min_upload_ms, ..SiteReport::default() });
+            harness.poll_site(site, SiteReport { min_upload_ms, bytes_sent: 1, ..SiteReport::default() });
         }
     });
     assert_eq!(harness.list_drops(), [2, 3].map(|site| (site, ErrorCode::DroppedSlow)));
+}
+
+#[test]
+fn keep_a_site_that_has_computed_its_upload_time_before_its_first_block() {
+    let mut harness = start_harness();
+    harness.run_scripted(601, |harness, _| {
+        (1..=3)
+            .for_each(|site| _ = harness.poll_site(site, SiteReport { min_upload_ms: 610_000, ..Default::default() }));
+    });
+    assert_eq!(harness.list_drops(), []);
 }
 
 #[test]
