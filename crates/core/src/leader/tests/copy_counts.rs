@@ -97,37 +97,49 @@ fn withdraw_the_deletion_of_a_quarantined_file_when_its_replacement_is_lost() {
 fn repair_the_copies_of_a_full_disk_that_then_fails() {
     let mut cluster = Cluster::new(4, 4);
     cluster.commit_round();
-    for (is_disk_full, expected_count) in [(true, 0), (false, cluster.harness.scripts[0].sums.len() as u64)] {
-        let resources = &mut cluster.harness.scripts[0].resources;
-        (resources.is_disk_failing, resources.is_disk_full) = (true, is_disk_full);
-        cluster.harness.run_for(400);
-        assert_eq!(cluster.harness.get_status().under_replicated_slice_count, Some(expected_count));
+    let harness = &mut cluster.harness;
+    for (is_disk_full, expected_count) in [(true, 0), (false, harness.scripts[0].sums.len() as u64)] {
+        let mut report = harness.build_report(0);
+        (report.resources.is_disk_failing, report.resources.is_disk_full) = (true, is_disk_full);
+        if !is_disk_full {
+            // A complete report has every sum counted again.
+            report.sums = SumChanges { cold: report.sums.cold, ..SumChanges::default() };
+        }
+        harness.call(&Identity::Aggregator(get_name(0)), Request::Report(Box::new(report)));
+        assert_eq!(harness.get_status().under_replicated_slice_count, Some(expected_count));
     }
 }
 
 #[test]
 fn check_the_cold_rounds_again_that_changed_during_a_brief_return() {
-    for return_ms in [1000, 2000] {
-        let mut cluster = Cluster::new(6, 512);
-        cluster.set_copy_count(2);
-        (0..20).for_each(|_| cluster.commit_round());
-        let is_repaired = |cluster: &mut Cluster| cluster.harness.get_status().under_replicated_slice_count == Some(0);
-        for duration_ms in [return_ms, 0] {
-            cluster.harness.scripts[0].is_silent = true;
-            cluster.run_for(3000);
-            for _ in 0..2000 {
-                if is_repaired(&mut cluster) {
-                    break;
-                }
-                cluster.run_for(REPORT_INTERVAL_MS);
-            }
-            assert!(is_repaired(&mut cluster));
-            assert!(cluster.count_copies().iter().all(|&count| count >= 2), "return_ms={return_ms}");
-            // The return makes the repairs surplus copies, and their disks need the space.
-            cluster.harness.scripts[0].is_silent = false;
-            cluster.disk_sizes.extend([1, 2, 3, 4, 5].map(|index| (index, 0)));
-            cluster.run_for(duration_ms);
-            cluster.disk_sizes.clear();
-        }
+    let mut cluster = Cluster::new(6, 512);
+    cluster.set_copy_count(2);
+    // Aggregator 0 has only the newest rounds, which are checked first.
+    for (disk_size, round_count) in [(0, 30), (cluster.disk_size, 6)] {
+        cluster.disk_sizes.insert(0, disk_size);
+        cluster.run_for(1000);
+        (0..round_count).for_each(|_| cluster.commit_round());
     }
+    let stop_until_repaired = |cluster: &mut Cluster| {
+        cluster.harness.scripts[0].is_silent = true;
+        cluster.run_for(3000);
+        assert!((0..500).any(|_| {
+            cluster.run_for(REPORT_INTERVAL_MS);
+            cluster.harness.get_status().under_replicated_slice_count == Some(0)
+        }));
+    };
+    stop_until_repaired(&mut cluster);
+
+    // The return makes the repairs surplus copies, and their disks need the space.
+    let count_cold_files = |cluster: &Cluster| cluster.list_copysets(31).iter().map(BTreeSet::len).sum::<usize>();
+    cluster.harness.scripts[0].is_silent = false;
+    cluster.disk_sizes.extend((1..6).map(|index| (index, 0)));
+    assert!((0..50).any(|_| {
+        cluster.run_for(REPORT_INTERVAL_MS);
+        count_cold_files(&cluster) == 2 * 512
+    }));
+    assert_eq!(cluster.harness.get_status().under_replicated_slice_count, None);
+    cluster.disk_sizes.clear();
+    stop_until_repaired(&mut cluster);
+    assert!(cluster.count_copies().iter().all(|&count| count >= 2), "{:?}", cluster.count_copies());
 }
