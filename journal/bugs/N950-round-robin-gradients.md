@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the fix of N822, by a model.
 
-**Symptom.** With two ranks, one step moved two thirds of the values by up to 1.05, without an error. Release 0.7.0 was right if the module had the cluster's dtype.
+**Symptom.** With two ranks, one step moved two thirds of the values by up to 1.05, without an error. Release 0.7.0 was right if the module had the cluster's dtype. With a float32 cluster, it scrambled the module and trained on that.
 
 **Cause.** DeepSpeed 0.20 lays out a group in round-robin order, and computes `_hp_mapping` in the original order. The copy and its check both used those links.
 

@@ -471,3 +471,23 @@ def test_bfloat16_module_is_refused_although_the_result_is_bfloat16(cluster, ope
         shardfold.SiteLoop(cluster.connect_site(1), build_networks(1).bfloat16()) as loop,
     ):
         loop.load_result()
+
+
+def create_engine_in_an_iteration(client):
+    for group in (None, distributed.group.WORLD):
+        module = ParallelLayers(*build_networks(0))
+        with (
+            pytest.raises(
+                shardfold.InvalidInputError, match="create the first DeepSpeed engine before the loop"
+            ),
+            shardfold.SiteLoop(client, module, group=group) as loop,
+        ):
+            next(iter(loop))
+            run_engine_step(create_engine(module, 2))
+            loop.submit()
+
+
+def test_first_engine_from_an_iteration_is_refused(cluster, operator, start_ranks):
+    base = operator.publish(build_networks(1).state_dict(), new_layout=True)["round"]
+    operator.open_round([1], base=base, min_sites=1, **ROUND_OPTIONS["weights"])
+    wait_for_ranks(start_ranks(2, create_engine_in_an_iteration, cluster.connect_site(1)))

@@ -433,12 +433,11 @@ class SiteLoop:
         self._training_check.check_master_weights(tensors)
         self._training_check.check_captured_tensors(tensors)
         self._training_check.warn_if_unverified(tensors)
-        if self._group is not None and "deepspeed" in sys.modules:
+        if "deepspeed" in sys.modules:
             parameters = list_source_tensors(self._get_source())
             local_names = list_local_names(self._get_source(), parameters)
-            self._masters.check_selection(
-                select_master_names(parameters, local_names, base.description, self._tied)
-            )
+            updated: ModelDescription = {**base.description, "frozen": []}
+            self._masters.check_selection(select_master_names(parameters, local_names, updated, self._tied))
             self._masters.check_module(parameters)
             self._masters.restore_precision(
                 parameters, lambda name: model.compute_start(name, base.tensors, list_deltas())

@@ -168,7 +168,8 @@ class MasterWeights:
         if names := sorted(expected_names.difference(self.names)):
             raise build_argument_error(
                 f"the iteration has converted the parameter {names[0]!r} to 16 bits, so the update would "
-                "lack the changes of its master weights; create the first DeepSpeed engine before the loop"
+                "lack the changes of its master weights; create the first DeepSpeed engine before the loop, "
+                "and pass group="
             )
 
     def check_module(self, tensors: Mapping[str, Any]) -> None:
