@@ -161,6 +161,33 @@ def test_update_is_not_offered_while_its_comparison_cannot_be_downloaded(publish
     expect_unchanged(cluster.submit_update(1, path, round_number), "round 1")
 
 
+def test_deleted_commit_with_another_counter_is_refused(publish_model, save_model):
+    cluster = publish_model(build_model(0))
+    submit_alone(cluster, save_model(build_model(1))).expect_success()
+    cluster.run_command("round", "delete", 1).expect_success()
+    expect_unchanged(
+        submit_alone(cluster, save_model({**build_model(0), "d_step_count": np.array(8)})), "round 1"
+    )
+
+
+def test_unreachable_earlier_commit_does_not_block_a_trained_update(start_cluster, save_model, tmp_path):
+    path = save_model(build_model(0, BFLOAT16))
+    cluster = start_cluster(
+        path, [1, 2, 3], coordinators=1, aggregators=4, slices=1, copies=2, output_dtype="f32"
+    )
+    cluster.environment["XDG_CACHE_HOME"] = str(tmp_path / "cache")
+    cluster.run_round({site: save_model(build_model(site, BFLOAT16)) for site in (2, 3)})
+    holders = [
+        node
+        for node in cluster.list_nodes("aggregator")
+        if any(cluster.get_data_directory(node).glob("sums/*"))
+    ]
+    assert len(holders) == 2
+    cluster.kill_nodes(*holders)
+    cluster.run_command("model", "publish", path).expect_success()
+    submit_alone(cluster, save_model(build_model(4, BFLOAT16)), leader_timeout="10s").expect_success()
+
+
 def test_outage_of_the_coordinators_during_the_comparison_makes_no_site_late(publish_model, save_model):
     cluster = publish_model(build_model(0))
     # Only the slice with the counter differs from the base, and no digest decides that one.

@@ -31,6 +31,7 @@ struct Candidate {
     expected_digests: HashMap<SliceIndex, (HashKind, Digest, bool)>,
     /// The slices with averaged lanes that this process checks, until they are found equal.
     undecided_slices: BTreeSet<SliceIndex>,
+    has_equal_slice: bool,
 }
 
 pub(crate) struct BaseComparison {
@@ -64,7 +65,13 @@ impl Candidate {
             Some((slice, expected))
         };
         let expected_digests = slices.iter().filter_map(find_digest).collect();
-        Self { round: result.round, version: result.version, expected_digests, undecided_slices: slices.clone() }
+        Self {
+            round: result.round,
+            version: result.version,
+            expected_digests,
+            undecided_slices: slices.clone(),
+            has_equal_slice: false,
+        }
     }
 
     fn find_digest(&self, slice: SliceIndex, kind: HashKind) -> Option<(Digest, bool)> {
@@ -118,7 +125,7 @@ impl BaseComparison {
         self.candidates.lock().retain_mut(|candidate| {
             let Some((expected, is_conclusive)) = candidate.find_digest(slice, kind) else { return true };
             if actual == expected {
-                candidate.undecided_slices.remove(&slice);
+                candidate.has_equal_slice |= candidate.undecided_slices.remove(&slice);
             }
             actual == expected || !is_conclusive
         });
@@ -180,30 +187,40 @@ impl Client {
         }
         let mut equal_rounds = Vec::new();
         for candidate in candidates.into_iter().filter(|candidate| rounds.contains(&candidate.round)) {
-            let round = candidate.round;
-            let mut is_equal = Box::pin(self.compare_undecided_slices(&candidate, source)).await;
-            if is_equal.as_ref().is_err_and(|error| error.code.is_transient()) {
-                // Like the offer, this outlasts an outage of the coordinators. That of the holders ends the submit.
-                self.control.call(&Request::GetRound { round }, self.get_outage_timeout()).await?;
-                is_equal = Box::pin(self.compare_undecided_slices(&candidate, source)).await;
-            }
-            match is_equal {
-                Ok(true) if Some(round) == base || self.is_own_result(round).await != Ok(true) => {
-                    equal_rounds.push(round)
-                }
-                Ok(_) => {}
-                Err(error) if error.code.is_transient() => {
-                    let message = format!(
-                        "cannot tell whether the update equals round {round}, so no offer was made: {error}. Repeat the \
-                         submit, or skip this check with {OPTION_NAME}"
-                    );
-                    return Err(Error::new(error.code, message));
-                }
-                // The result is deleted or withheld, so no later attempt could decide.
-                Err(error) => tracing::warn!("cannot tell whether the update equals round {round}: {error}"),
+            let (round, is_base) = (candidate.round, Some(candidate.round) == base);
+            if Box::pin(self.is_equal_candidate(candidate, is_base, source)).await?
+                && (is_base || self.is_own_result(round).await != Ok(true))
+            {
+                equal_rounds.push(round);
             }
         }
         self.intersect_rank_rounds(equal_rounds).await
+    }
+
+    /// If a download fails, the slices that could be compared decide. Only the base is awaited without an equal one.
+    async fn is_equal_candidate(
+        &self,
+        mut candidate: Candidate,
+        is_base: bool,
+        source: &Arc<dyn RangeSource>,
+    ) -> Result<bool> {
+        let round = candidate.round;
+        match self.compare_undecided_slices(&mut candidate, source).await {
+            Err(error) if error.code.is_transient() && (is_base || candidate.has_equal_slice) => {}
+            outcome => return Ok(outcome.unwrap_or(candidate.has_equal_slice)),
+        }
+        // Like the offer, this outlasts an outage of the coordinators. That of the holders ends the submit.
+        self.control.call(&Request::GetRound { round }, self.get_outage_timeout()).await?;
+        match self.compare_undecided_slices(&mut candidate, source).await {
+            Err(error) if error.code.is_transient() => {
+                let message = format!(
+                    "cannot tell whether the update equals round {round}, so no offer was made: {error}. Repeat the \
+                     submit, or skip this check with {OPTION_NAME}"
+                );
+                Err(Error::new(error.code, message))
+            }
+            outcome => Ok(outcome.unwrap_or(candidate.has_equal_slice)),
+        }
     }
 
     async fn intersect_rank_rounds(&self, mut rounds: Vec<RoundId>) -> Result<Vec<RoundId>> {
@@ -214,7 +231,7 @@ impl Client {
     }
 
     /// Downloads the slices that no digest has decided, in batches of doubling size, until one differs.
-    async fn compare_undecided_slices(&self, candidate: &Candidate, source: &Arc<dyn RangeSource>) -> Result<bool> {
+    async fn compare_undecided_slices(&self, candidate: &mut Candidate, source: &Arc<dyn RangeSource>) -> Result<bool> {
         // Reversed indexes spread the first batches over the model, of which training may change only a part.
         let mut slices: Vec<_> = candidate.undecided_slices.iter().copied().rev().enumerate().collect();
         slices.sort_by_key(|(index, _)| index.reverse_bits());
@@ -232,6 +249,7 @@ impl Client {
                 if actual.is_none() || actual.as_ref() != expected.get(&slice) {
                     return Ok(false);
                 }
+                candidate.has_equal_slice |= candidate.undecided_slices.remove(&slice);
             }
         }
         Ok(true)

@@ -84,7 +84,7 @@ impl Client {
         let cause = match equal_rounds.first() {
             _ if options.is_unchanged_allowed => return Ok(()),
             _ if is_zero_delta => "the delta is zero in every averaged tensor".into(),
-            Some(round) => format!("the update equals round {round} in every averaged tensor"),
+            Some(round) => format!("the update equals round {round} in every averaged value that can be compared"),
             None => return Ok(()),
         };
         let message = format!(
