@@ -39,7 +39,9 @@ def cluster(
     # A module that overrides `session_cluster` has another model, and publishes it in each test.
     if not hasattr(request.module, "session_cluster"):
         earlier_rounds = operator.list_rounds()
-        operator.publish(build_model(999).state_dict(), progress=False)
+        # A new site also compares its update with the two commits before the base, even if they are deleted.
+        for _ in range(3):
+            operator.publish(build_model(999).state_dict(), progress=False)
         for summary in earlier_rounds:
             if summary["state"] == "committed" and not summary["is_deleted"]:
                 operator.delete_round(summary["round"])

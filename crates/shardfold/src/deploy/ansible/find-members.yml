@@ -18,11 +18,25 @@
   register: early_start
   when: status.rc != 0 and enablement.rc == 0 and configuration_file.stat.exists
 
-- name: Ask the leader again
-  ansible.builtin.include_tasks: read-status.yml
-  vars:
-    leader_timeout: "{{ shardfold_leader_timeout | default('30s') }}"
+- name: Ask again once the started units have elected a leader
   when: ansible_play_hosts | map('extract', hostvars, 'early_start') | select('changed') | length > 0
+  block:
+    - name: Wait for the election
+      ansible.builtin.command:
+        argv:
+          - "{{ local_command }}"
+          - status
+          - --wait=healthy
+          - --timeout={{ shardfold_leader_timeout | default('1m') }}
+          - --profile={{ local_profile }}
+      delegate_to: localhost
+      become: false
+      run_once: true
+      changed_when: false
+      failed_when: false
+
+    - name: Ask the leader again
+      ansible.builtin.include_tasks: read-status.yml
 
 # Without a leader, the marker can also remain from a manual installation. The playbook installs every configuration
 # before it enables a unit, so any other combination is not an interrupted first run.

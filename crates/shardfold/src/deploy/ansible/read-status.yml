@@ -1,11 +1,6 @@
 - name: Read the cluster's status
   ansible.builtin.command:
-    argv:
-      - "{{ local_command }}"
-      - status
-      - --json
-      - --profile={{ local_profile }}
-      - --leader-timeout={{ leader_timeout | default('5s') }}
+    argv: ["{{ local_command }}", status, --json, --profile, "{{ local_profile }}", --leader-timeout, 5s]
   delegate_to: localhost
   become: false
   run_once: true
