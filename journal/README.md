@@ -11,6 +11,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Baseline](baseline.md)
 - [Why shardfold stays below 80% of gloo](peer-comparison.md)
 - [What broke on separate machines](separate-machines.md)
+- [0.7.0 on 128 separate aggregators](fleet-0.7.0.md)
 - [10,000 sites on 256 aggregators](largest-fleet.md)
 - [Synthetic sites](synthetic-sites.md)
 - [Figures of 0.1.0](figures-0.1.0.md)
@@ -71,6 +72,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Rounds that do not wait for absent sites](quorum.md)
 - [Overload must not look like a fault](overload.md)
 - [Shares for unequal aggregators](slow-aggregators.md)
+- [Placement that cannot do harm](bounded-placement.md)
 - [What a lost aggregator or leader costs](lost-aggregators.md)
 - [Timers that survive clock steps](cluster-clock.md)
 
@@ -78,11 +80,13 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Copying a sum to its replica](copies.md)
 - [Third copies](third-copies.md)
+- [Disk space on demand](disk-space-on-demand.md)
 - [Failure domains and disk space](failure-domains.md)
 - [A failover happens whole or not at all](failover-space.md)
 - [Quarantine: no read deletes a sum](quarantine.md)
 - [Cold rounds](cold-rounds.md)
 - [Archiving to S3](archive.md)
+- [The manifest of an archive](archive-manifests.md)
 
 ## Coordinators
 
@@ -110,6 +114,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Python bindings](python-bindings.md)
 - [Sites with many ranks](ranks.md)
 - [The site loop](site-loop.md)
+- [DeepSpeed's two forms of a parameter](deepspeed-masters.md)
 - [The site loop's memory](site-memory.md)
 - [The Trainer as a site](trainer.md)
 - [Error feedback](error-feedback.md)
