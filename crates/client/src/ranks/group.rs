@@ -22,7 +22,9 @@ use super::upload::UploadState;
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A rank is lost after the client's timeout without a message, but no sooner than this.
 pub(crate) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The largest message lists every part of every rank.
+/// A gather lists every part of every rank, so it can take longer than the silence timeout. Each piece of this size is a
+/// sign of life, and a link copies only one at a time.
+const GATHER_PIECE_BYTES: usize = 64 << 10;
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +38,26 @@ pub(super) enum Message {
     Failure(Error),
     /// The last message from rank 0. The receiver closes the link.
     Outcome(Result<()>),
+    /// The next bytes of the JSON that the following `Gather` ends.
+    GatherPiece(String),
+}
+
+impl Message {
+    /// Yields the messages that carry this one.
+    fn split_pieces(self) -> impl Iterator<Item = Self> {
+        let (mut remaining, mut offset) = (Some(self), 0);
+        std::iter::from_fn(move || {
+            let Some(Self::Gather(json)) = &remaining else { return remaining.take() };
+            let end = (0..=json.len().min(offset + GATHER_PIECE_BYTES)).rfind(|&index| json.is_char_boundary(index))?;
+            let piece = &json[std::mem::replace(&mut offset, end)..end];
+            if end < json.len() {
+                return Some(Self::GatherPiece(piece.into()));
+            }
+            let last = Self::Gather(piece.into());
+            remaining = None;
+            Some(last)
+        })
+    }
 }
 
 struct Link {
@@ -146,19 +168,25 @@ impl RankGroup {
         let sending = async {
             loop {
                 let message = timeout(PING_INTERVAL, outgoing.recv()).await.ok().flatten();
-                if writer.send_message(&message.unwrap_or(Message::Ping)).await.is_err() {
-                    // The reader fails too, after the outcome that the peer may have sent before it closed.
-                    return std::future::pending().await;
+                for piece in message.unwrap_or(Message::Ping).split_pieces() {
+                    if writer.send_message(&piece).await.is_err() {
+                        // The reader fails too, after the outcome that the peer may have sent before it closed.
+                        return std::future::pending().await;
+                    }
+                    self.get_link(peer).silence.lock().record_message();
                 }
-                self.get_link(peer).silence.lock().record_message();
             }
         };
         let receiving = async {
+            let mut pieces = String::new();
             loop {
                 let message = wait_while_running(silence_timeout, reader.read_message(MAX_MESSAGE_BYTES)).await;
                 match message.ok_or_else(|| io::Error::other(format!("it sent nothing for {silence_timeout:?}")))?? {
                     Message::Ping => {}
-                    Message::Gather(json) => gathered.send(json).unwrap_or_default(),
+                    Message::GatherPiece(piece) => pieces += &piece,
+                    Message::Gather(end) => {
+                        gathered.send((std::mem::take(&mut pieces) + &end).into()).unwrap_or_default()
+                    }
                     Message::Report(report) => self.upload.record_report(peer, report),
                     Message::View(view) => self.upload.record_view(view),
                     Message::Failure(error) => self.decide_outcome(Err(error)),
