@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.support.collisions import apply_collision, prepare_collision
-from tests.support.command import EXIT_REFUSED, wait_until
+from tests.support.command import EXIT_REFUSED, FAILPOINTS_BINARY, wait_until
 from tests.support.workload import Workload
 
 ELEMENT_COUNT = 1_000_003
@@ -82,6 +82,33 @@ def test_later_passes_finish_before_a_dropout_and_are_rebased(start_cluster, tmp
         counts = explain_round(cluster, round_number)
         assert 0 < counts["masked_bytes"] < 0.1 * LATER_SITE_COUNT * workload.update_bytes
         assert counts["resent_bytes"] - counts["masked_bytes"] <= (PASS_SIZE - 1) * workload.update_bytes
+
+
+def start_slow_reader(cluster, workload, round_number, read_ms, **options):
+    """Starts a submit of the last site, which takes `read_ms` to read the block of each mask."""
+    binary, cluster.binary = cluster.binary, FAILPOINTS_BINARY
+    cluster.environment["FAILPOINTS"] = f"client-lanes-read-ms=return({read_ms})"
+    submit = workload.start_submit(cluster, SITE_COUNT, round_number, **options)
+    cluster.binary = binary
+    del cluster.environment["FAILPOINTS"]
+    return submit
+
+
+def test_site_that_answers_empty_masks_from_slow_storage_is_not_silent(start_cluster, tmp_path):
+    """Each aggregator has over 100 blocks of zeros, which the site reads in over 30 s."""
+    workload = build_workload(tmp_path / "updates", heavy_site_count=PASS_SIZE)
+    for site, vector in workload.vectors.items():
+        vector[: ELEMENT_COUNT * 9 // 10] = 0
+        np.save(workload.paths[site], vector)
+    options = {"aggregators": 2, "coordinators": 1, "spool_limit": "0B", "site_timeout": "5m"}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    round_number, _, submits = upload_later_passes(cluster, workload)
+    submits[SITE_COUNT].kill()
+    submits[SITE_COUNT] = start_slow_reader(cluster, workload, round_number, 300)
+    cluster.run_command("site", "revoke", LOST_SITE).expect_success()
+    cluster.run_command("settings", "set", site_timeout="20s").expect_success()
+    workload.check_commit(cluster, round_number, submits)
+    assert explain_round(cluster, round_number)["masked_bytes"] > 0
 
 
 def test_no_lanes_are_resent_from_a_changed_block_with_the_offered_checksum(start_cluster, tmp_path):

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shardfold_codec::{Codec, Format, compress_spans, encode_float28, select_lanes};
 use shardfold_core::digest::{SliceChecksum, SliceProof, hash_block};
@@ -25,6 +25,8 @@ const CHUNK_BYTES: u64 = 128 << 10;
 const WRITE_BYTES: usize = CHUNK_BYTES as usize + 1024;
 /// A larger payload is written from its own buffer, because its copy would cost more than its system call.
 const MAX_QUEUED_BYTES: usize = 64 << 10;
+/// Masked lanes can be empty, and so never fill a chunk, while each costs the read of a block. Unsent, they would be silence.
+const MAX_QUEUED_TIME: Duration = Duration::from_millis(250);
 /// A `ContentHashes` message has under 2 KiB.
 const MAX_QUEUED_HASH_MESSAGE_COUNT: usize = MAX_QUEUED_BYTES / 2048;
 /// After a run that `Codec::Float28` did not shorten, this many are sent raw, which takes one message for each.
@@ -81,6 +83,7 @@ pub(super) struct PayloadSender<'a> {
     queued_bytes: u64,
     /// What the rate limit has counted ahead of the payload.
     prepaid_bytes: u64,
+    flushed_at: Instant,
     link: LinkMeter,
     /// The runs for which `Codec::Float28` is not tried.
     skipped_run_count: u32,
@@ -91,7 +94,17 @@ impl<'a> PayloadSender<'a> {
         writer.set_write_bytes(WRITE_BYTES);
         let chunk_bytes = choose_upload_chunk_bytes(limiter, writer);
         let (queued_bytes, prepaid_bytes, link, skipped_run_count) = Default::default();
-        Self { writer, chunk_bytes, session, limiter, queued_bytes, prepaid_bytes, link, skipped_run_count }
+        Self {
+            writer,
+            chunk_bytes,
+            session,
+            limiter,
+            queued_bytes,
+            prepaid_bytes,
+            flushed_at: Instant::now(),
+            link,
+            skipped_run_count,
+        }
     }
 
     pub fn choose_compressor<'b>(
@@ -143,6 +156,7 @@ impl<'a> PayloadSender<'a> {
 
     pub async fn flush_replies(&mut self) -> io::Result<()> {
         self.acquire_rate(0).await;
+        self.flushed_at = Instant::now();
         self.writer.flush().await
     }
 
@@ -246,6 +260,10 @@ impl<'a> PayloadSender<'a> {
     ) -> ConnectionResult<()> {
         let geometry = &self.session.update.geometry;
         let lanes = geometry.get_block_lanes(slice, block);
+        #[cfg(feature = "failpoints")]
+        if let Some(delay_ms) = fail::eval("client-lanes-read-ms", |text| text?.parse().ok()).flatten() {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        }
         let mut buffer = self.read_blocks(slice, block..block + 1).await?;
         let input = self.check_block(&mut buffer, slice, block).await?;
         let checksum = SliceChecksum::from_block(block, input.get_stored_bytes());
@@ -258,7 +276,11 @@ impl<'a> PayloadSender<'a> {
         drop(buffer);
         let length = bytes.len() as u32;
         let reply = UploadReply::Lanes { slice, block, length, checksum, content_hash, decoded_length };
-        self.send_reply(&reply, &bytes, decoded_length.unwrap_or(length) as usize).await
+        self.send_reply(&reply, &bytes, decoded_length.unwrap_or(length) as usize).await?;
+        if self.flushed_at.elapsed() >= MAX_QUEUED_TIME {
+            self.flush_replies().await?;
+        }
+        Ok(())
     }
 
     /// `bytes` decode to `payload_bytes`.
