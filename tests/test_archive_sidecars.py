@@ -5,7 +5,7 @@ import re
 
 import pytest
 from safetensors import safe_open
-from safetensors.numpy import load_file, save_file
+from safetensors.numpy import load, load_file, save_file
 
 from tests.support.command import BINARY, EXIT_REFUSED, EXIT_USAGE, Process, wait_until
 from tests.support.object_store import BUCKET
@@ -111,6 +111,22 @@ def test_sidecars_that_the_weights_do_not_list_are_ignored(cluster, paths, store
     restored = cluster.run_command("model", "publish", download_archive(store, tmp_path)[0]).expect_success()
     assert not restored["has_optimizer_state"]
     assert fetch_files(cluster, restored["round"]) == {}
+
+
+def test_archive_without_files_keeps_no_files_unasked(cluster, paths, url, tmp_path):
+    publish_model(cluster, paths[2], "--no-files")
+    cluster.run_command("archive", url).expect_success()
+    publish_model(cluster, paths[1], "--files", tmp_path / "first")
+    cluster.run_command("model", "publish", url).expect_error(EXIT_USAGE, "without files", "--keep-files")
+    assert fetch_files(cluster, publish_model(cluster, url, "--keep-files")) == FILES
+
+
+def test_fetch_over_archived_weights_leaves_no_archive(cluster, store, url, tmp_path):
+    cluster.run_command("archive", url).expect_success()
+    weights_path, files_path, _ = download_archive(store, tmp_path)
+    files_path.unlink()
+    cluster.run_command("fetch", weights_path).expect_success()
+    publish_model(cluster, weights_path)
 
 
 def test_missing_sidecar_is_refused_unless_the_publish_does_without_it(cluster, paths, store, url, tmp_path):
@@ -224,7 +240,9 @@ def test_weights_of_an_unfinished_import_are_not_archived_as_a_whole_round(clust
     publish_model(cluster, weights_url, "--no-optimizer-state")
 
 
-def test_store_that_ignores_the_condition_of_a_completion_needs_overwrite(cluster, proxy, url):
+def test_store_that_ignores_the_condition_of_a_completion_needs_overwrite(
+    cluster, paths, proxy, store, url, tmp_path
+):
     def ignore_condition(request):
         if request.command == "POST" and "If-None-Match" in request.headers:
             request.send_reply(
@@ -234,8 +252,15 @@ def test_store_that_ignores_the_condition_of_a_completion_needs_overwrite(cluste
             forward_request(request)
 
     proxy.faults["probe"] = [ignore_condition] * 1000
-    cluster.run_command("archive", url).expect_error(EXIT_REFUSED, "does not honor it", "--overwrite")
-    cluster.run_command("archive", url, "--overwrite").expect_success()
+    prefix, key = url.removesuffix(".safetensors"), f"{tmp_path.name}/round-1"
+    for options in ([], ["--follow"]):
+        cluster.run_command("archive", prefix, *options).expect_error(
+            EXIT_REFUSED, "does not honor it", "--overwrite"
+        )
+    assert [store.read_object(key + suffix) for suffix in SUFFIXES] == [None] * 3
+    cluster.run_command("archive", prefix, "--overwrite").expect_success()
+    assert_same_tensors(load(store.read_object(f"{key}.safetensors")), load_file(paths[1]))
+    assert not cluster.run_command("archive", prefix).expect_success()["written"]
 
 
 def test_responses_need_no_xml_namespace(cluster, paths, proxy, store, url, tmp_path):

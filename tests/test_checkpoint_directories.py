@@ -565,6 +565,12 @@ def test_later_save_of_one_small_tensor_is_refused(start_cluster, tmp_path, name
     expect_accepted_file(cluster, directory, name)
 
 
+def test_later_file_named_like_a_vocabulary_is_refused_for_other_content(cluster, tmp_path):
+    save_in_order(tmp_path, {"model.safetensors": MODEL})
+    VECTOR.tofile(tmp_path / "trained.model")
+    expect_refused_submit(cluster, tmp_path, "trained.model is newer")
+
+
 def test_shards_of_two_saves_are_refused(start_cluster, tmp_path):
     cluster = publish_model(start_cluster, tmp_path, MODEL)
     directory = save_checkpoint(tmp_path / "site", TRAINED, 2)

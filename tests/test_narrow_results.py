@@ -226,7 +226,8 @@ def test_archive_without_optimizer_state_is_rounded_again(create_cluster, store,
     published = second.run_command("model", "publish", second.fetch_round(mean, ".safetensors"))
     assert published.expect_success()["round"] == mean + 1
     second.run_command("schedule", "set", every="1h").expect_success()
-    assert "schedule clear" in second.run_command("model", "publish", archive_path).last_line["message"]
+    refused = second.run_command("model", "publish", archive_path, no_optimizer_state=has_state or None)
+    assert "schedule clear" in refused.last_line["message"]
 
 
 def run_vector_rounds(start_cluster, directory, element_count):

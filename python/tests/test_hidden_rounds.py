@@ -22,8 +22,8 @@ def cluster():
 
 @pytest.fixture
 def requested_keys(monkeypatch):
-    """Has the keys that `archive` has asked for, in a store where each holds other content."""
-    keys = []
+    """Has the stems of the keys that `archive` has asked for, in a store where each holds other content."""
+    keys = set()
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
@@ -32,7 +32,7 @@ def requested_keys(monkeypatch):
             self.end_headers()
 
         def do_HEAD(self):
-            keys.append(self.path.partition("?")[0].rpartition("/")[2])
+            keys.add(self.path.partition("?")[0].rpartition("/")[2].partition(".")[0])
             self.do_GET()
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
@@ -61,7 +61,7 @@ def test_follower_skips_a_hidden_round_and_retention_does_not_wait_for_it(cluste
         operator.publish(VALUES)
         with pytest.raises(shardfold.RefusedError, match="--overwrite"):
             follower.result(TIMEOUT_SECONDS)
-    assert requested_keys == ["round-2.safetensors"]
+    assert requested_keys == {"round-2"}
     wait_until(lambda: operator.get_round(hidden)["is_deleted"])
 
 
@@ -69,10 +69,10 @@ def test_hidden_round_is_archived_only_by_its_number(cluster, requested_keys):
     hidden = commit_hidden_mean(cluster)
     with pytest.raises(shardfold.InvalidInputError, match=f"hidden from sites.*--round {hidden}"):
         shardfold.run_command("archive", URL, profile=cluster.operator_profile)
-    assert requested_keys == []
+    assert requested_keys == set()
     with pytest.raises(shardfold.RefusedError, match="--overwrite"):
         shardfold.run_command("archive", URL, round=hidden, profile=cluster.operator_profile)
-    assert requested_keys == ["round-1.safetensors"]
+    assert requested_keys == {"round-1"}
 
 
 def test_no_step_or_rollback_reveals_a_hidden_round(cluster):

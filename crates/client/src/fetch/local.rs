@@ -37,7 +37,10 @@ pub(super) fn open_reference(reference: Update, result: &RoundResult) -> Result<
 
 /// Returns whether `path` differs at most in its tensors' bytes from what a fetch would leave there. It blocks.
 pub(super) fn has_layout(path: &Path, layout: &Layout) -> bool {
-    let Ok(stored) = TensorSet::open(path).map(|tensors| tensors.describe_tensors()) else { return false };
+    // The entries of an archive count as a difference, so that the output is no archive.
+    let describe_tensors =
+        |tensors: TensorSet| Layout { tensors: tensors.describe_tensors().tensors, metadata: tensors.metadata };
+    let Ok(stored) = TensorSet::open(path).map(describe_tensors) else { return false };
     if is_flat_file(path) {
         return layout.tensors.iter().all(|tensor| tensor.dtype == stored.tensors[0].dtype);
     }

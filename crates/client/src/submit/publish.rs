@@ -104,7 +104,7 @@ impl Client {
                     state = open_sidecar(&update, &tensors, Sidecar::OptimizerState).await?;
                 }
                 let files;
-                (files, omitted_files) = self.select_file_change(&update, &tensors, &change).await?;
+                (files, omitted_files) = self.select_file_change(&update, &tensors, &change, &current).await?;
                 self.bind_publication(tensors, change, files, &current).await?
             }
         };

@@ -46,6 +46,8 @@ const TENSOR_EXTENSIONS: [&str; 19] = [
 ];
 /// A small file that is compressed like this is usually a log or a copy of the code.
 const COMPRESSION_EXTENSIONS: [&str; 3] = ["gz", "tgz", "zst"];
+/// The tag of its first piece. Other libraries name their weights `*.model` too.
+const SENTENCEPIECE_SIGNATURE: &[u8] = b"\n";
 const PICKLE_OPCODE: u8 = 0x80;
 /// Trainer and Accelerate save these after the model, some with the number of a rank or an object.
 const TRAINING_STATE_STEMS: [&str; 9] = [
@@ -187,11 +189,13 @@ impl Search<'_> {
         if !is_saved_after(self.root, &path, status, self.saved_at) {
             return Ok(());
         }
-        if has_tensor_format(&path, status) {
+        let Some(prefix) = read_signature(&path).ok().filter(|prefix| !has_tensor_format(&path, prefix, status)) else {
             return self.refuse_newer_file(&path);
-        }
+        };
         // A name that can be published with a model is that of a tokenizer or a configuration.
-        if check_file_name(&path.file_name().unwrap_or_default().to_string_lossy()).is_ok() {
+        if check_file_name(&path.file_name().unwrap_or_default().to_string_lossy()).is_ok()
+            && (get_extension(&path) != "model" || prefix.starts_with(SENTENCEPIECE_SIGNATURE))
+        {
             return Ok(());
         }
         self.newer_bytes += status.len();
@@ -260,14 +264,16 @@ fn may_have_weights(path: &Path) -> bool {
         && !NON_TENSOR_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
 }
 
-/// Returns whether the extension or the signature of `path` is that of a format for tensors. An unreadable file may have one.
-fn has_tensor_format(path: &Path, status: &Metadata) -> bool {
+fn read_signature(path: &Path) -> io::Result<Vec<u8>> {
+    let (Some(file), mut prefix) = (open_regular_file(path)?, Vec::new()) else { return Ok(Vec::new()) };
+    file.take(SIGNATURE_BYTES).read_to_end(&mut prefix).map(|_| prefix)
+}
+
+/// Returns whether the extension of `path`, or the `prefix` of its content, is that of a format for tensors.
+fn has_tensor_format(path: &Path, prefix: &[u8], status: &Metadata) -> bool {
     let extension = get_extension(path);
-    let has_signature = || -> io::Result<bool> {
-        let (Some(file), mut prefix) = (open_regular_file(path)?, Vec::new()) else { return Ok(false) };
-        file.take(SIGNATURE_BYTES).read_to_end(&mut prefix)?;
-        Ok(identify_container(&prefix, status.len()).is_some() || matches!(prefix[..], [PICKLE_OPCODE, 2..=5, ..]))
-    };
+    let has_signature =
+        identify_container(prefix, status.len()).is_some() || matches!(prefix, [PICKLE_OPCODE, 2..=5, ..]);
     TENSOR_EXTENSIONS.contains(&extension.as_str())
-        || !COMPRESSION_EXTENSIONS.contains(&extension.as_str()) && has_signature().unwrap_or(true)
+        || has_signature && !COMPRESSION_EXTENSIONS.contains(&extension.as_str())
 }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 
 use shardfold_core::error::{Error, ErrorCode, Result};
+use shardfold_core::layout::MANIFEST_KEY;
 use shardfold_core::model::Model;
 use shardfold_core::protocol::control::Request;
 
@@ -33,6 +34,7 @@ impl Client {
         update: &Update,
         weights: &TensorSet,
         change: &ModelChange,
+        current: &Model,
     ) -> Result<(FileChange, Vec<String>)> {
         let (contents, omitted_paths) = match change.file_paths.clone() {
             Some(_) if change.should_keep_files => {
@@ -46,6 +48,11 @@ impl Client {
             }
             None => match (open_sidecar(update, weights, Sidecar::ModelFiles).await?, update) {
                 (Some(tensors), _) => (run_blocking(move || FileContents::read_tensors(tensors)).await?, Vec::new()),
+                (None, _) if weights.metadata.contains_key(MANIFEST_KEY) && current.files.is_some() => {
+                    let message =
+                        format!("{} was archived without files, and the model has some; {FILE_ADVICE}", weights.origin);
+                    return Err(Error::new(ErrorCode::InvalidArgument, message));
+                }
                 (None, Update::Path(path)) => {
                     return Ok((FileChange::Unspecified(find_checkpoint_directory(path)), Vec::new()));
                 }
