@@ -25,6 +25,9 @@ that domain receives a slice that it lacks, and another holder then deletes its 
 | Level all disks in the background | Not built. It would rewrite much of a long history after each `node add` |
 | **Move the oldest rounds while a round or a repair waits** | Chosen. It replaced the last resort that verified every disk and restored the manifests' holders |
 
+Moves that deliver nothing for 15 s are set aside for 30 s. A manifest's holders may no longer have its slices, so an opening that depends on who holds a cold base lists it first,
+and `verify` asks for the holders again before it repeats a slice. An independent review, by a model, found these three gaps.
+
 With `--copies 3` the same rules level the disks ahead of need: a disk with space gets third copies, and full ones delete theirs.
 
 ## Whether it will fit

@@ -143,6 +143,21 @@ def test_admission_counts_the_copies_of_an_optimizers_base(
         assert opening.expect_error(EXIT_REFUSED)["error"] == "disk_full"
 
 
+def test_optimizer_round_commits_on_added_disks_with_third_copies(start_cluster, tmp_path):
+    workload = Workload(tmp_path / "updates", [1, 2], element_count=2_500_000)
+    options = {"aggregators": 2, "coordinators": 1, "disk_limit": int(6.3 * workload.update_bytes)}
+    cluster = start_cluster(workload.model_path, workload.sites, **options)
+    base = cluster.run_round(
+        workload.paths, base=cluster.publish_models(workload.model_path, 1), optimizer="adam"
+    )
+    for _ in range(2):
+        cluster.run_round(workload.paths, optimizer="none")
+    for _ in range(2):
+        disk_limit = int(6.2 * workload.update_bytes)
+        cluster.run_command("node", "add", cluster.directory, disk_limit=disk_limit).expect_success()
+    cluster.run_round(workload.paths, base=base, optimizer="adam")
+
+
 def test_small_slices_are_not_charged_like_frozen_ones(start_cluster, tmp_path):
     path = tmp_path / "model.safetensors"
     save_file({"adapter": np.ones(100_000, np.float32), "base": np.ones(5_000_000, np.float32)}, path)

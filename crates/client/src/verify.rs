@@ -93,7 +93,7 @@ impl Client {
         let step = download.step.clone().zip(base).map(|(step, download)| {
             let geometry = Geometry::new(&model.vector, download.kind).round_result(download.rounding.as_ref());
             let runtime = tokio::runtime::Handle::current();
-            (step, BaseRound { dialer: self.create_dialer(), runtime, download, geometry })
+            (step, BaseRound { client: self.clone(), dialer: self.create_dialer(), runtime, download, geometry })
         });
         download.accepted.sort_by_key(|&(site, _)| site);
         let sites: Vec<_> = download.accepted.iter().map(|&(site, _)| site).collect();
@@ -148,14 +148,18 @@ impl Client {
                 let (shared, group) = (shared.clone(), full_group.clone());
                 let replays = map_parallel(batch.to_vec(), move |&slice, worker| {
                     let (geometry, step) = (&shared.0, shared.1.as_ref().filter(|_| group.is_last));
-                    let mut replay = |attempt| {
-                        let step = step.map(|(step, base)| StepReplay::new(step, base, slice, attempt));
+                    let mut replay = |base: Option<&BaseRound>, attempt| {
+                        let step = step.zip(base).map(|((step, _), base)| StepReplay::new(step, base, slice, attempt));
                         replay_slice(geometry, is_rounded, slice, &group, step, worker)
                     };
-                    // One holder's copy of the base may be damaged.
-                    replay(0).or_else(
-                        |error| if error.code.is_retryable() && group.is_last { replay(1) } else { Err(error) },
-                    )
+                    let base = step.map(|(_, base)| base);
+                    match replay(base, 0) {
+                        // One holder's copy of the base may be damaged, or its copies may have moved.
+                        Err(error) if error.code.is_retryable() && group.is_last => {
+                            replay(base.map(BaseRound::refresh_holders).transpose()?.as_ref(), 1)
+                        }
+                        result => result,
+                    }
                 });
                 for replay in replays.await? {
                     for (hasher, digests) in hashers.iter_mut().zip(replay.input_digests) {

@@ -342,6 +342,7 @@ impl Simulation {
             let digest = sum.digest;
             self.aggregators[index].memory.ingress_bytes += sum.bytes.len() as u64;
             if !self.draw_disk_error(index) && self.register_sum(index, key, sum) {
+                self.history.record_new_copy(key);
                 self.update_engine(index, key.name.round, |engine| engine.handle_sum_added(key, digest));
             }
         }

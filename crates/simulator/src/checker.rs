@@ -51,6 +51,8 @@ pub(crate) struct History {
     message_loss_times: BTreeMap<usize, Vec<u64>>,
     /// For each aggregator that lost a copy to a fault, the time of the last such loss.
     losses: BTreeMap<SumKey, BTreeMap<usize, u64>>,
+    /// The copies that faults have destroyed, less those that were made since.
+    unrepaired_loss_counts: BTreeMap<SumKey, usize>,
     /// When the process of each incarnation started.
     pub start_times: BTreeMap<Incarnation, u64>,
     /// The first and the last time of each aggregator's latest series of reports to a current leader.
@@ -135,9 +137,12 @@ impl History {
         self.losses.contains_key(&key)
     }
 
-    /// Returns how many aggregators have ever lost a copy of `key`.
-    pub fn count_lost_copies(&self, key: SumKey) -> usize {
-        self.losses.get(&key).map_or(0, |losses| losses.len())
+    pub fn count_unrepaired_losses(&self, key: SumKey) -> usize {
+        self.unrepaired_loss_counts.get(&key).copied().unwrap_or(0)
+    }
+
+    pub fn record_new_copy(&mut self, key: SumKey) {
+        self.unrepaired_loss_counts.entry(key).and_modify(|count| *count = count.saturating_sub(1));
     }
 }
 
@@ -175,6 +180,7 @@ impl Simulation {
 
     pub(crate) fn record_loss(&mut self, index: usize, key: SumKey) {
         self.history.losses.entry(key).or_default().insert(index, self.events.now);
+        *self.history.unrepaired_loss_counts.entry(key).or_default() += 1;
     }
 
     /// Applies a committed entry and checks the transition.

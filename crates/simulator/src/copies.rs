@@ -66,14 +66,14 @@ impl Simulation {
         })
     }
 
-    /// Carries out the deletions of `assignment`, and checks that each leaves two copies, less those that faults destroyed.
+    /// Carries out the deletions of `assignment`, and checks that each leaves two copies, less the losses that are not repaired.
     pub(crate) fn delete_ordered_files(&mut self, index: usize, assignment: &Assignment) {
         for &key in &assignment.surplus_sums {
             if self.aggregators[index].disk.sums.remove(&key).is_none() {
                 continue;
             }
             if self.get_state().collect_kept_rounds().contains(key.name.round.0) {
-                let copy_count = self.count_copy_domains(key) + self.history.count_lost_copies(key);
+                let copy_count = self.count_copy_domains(key) + self.history.count_unrepaired_losses(key);
                 assert!(copy_count >= 2, "P1: aggregator {index} deleted {key:?}, which was no surplus copy");
             } else {
                 self.check_deletion(index, key);

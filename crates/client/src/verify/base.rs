@@ -13,6 +13,7 @@ use shardfold_core::protocol::view::{Download, Endpoint, SliceLocation};
 use shardfold_core::sum_name::{SumKey, SumName};
 use tokio::runtime::Handle;
 
+use crate::Client;
 use crate::dialer::Dialer;
 use crate::fetch::channel::Channel;
 
@@ -20,10 +21,26 @@ const BATCH_BLOCK_COUNT: u32 = (4 << 20) / BLOCK_BYTES as u32;
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct BaseRound {
+    pub client: Client,
     pub dialer: Dialer,
     pub runtime: Handle,
     pub download: Download,
     pub geometry: Geometry,
+}
+
+impl BaseRound {
+    /// Returns the round with its current holders. It blocks.
+    pub fn refresh_holders(&self) -> Result<Self> {
+        let download = self.runtime.block_on(self.client.fetch_manifest(self.download.name.round))?;
+        let Self { client, dialer, runtime, geometry, .. } = self;
+        Ok(Self {
+            client: client.clone(),
+            dialer: dialer.clone(),
+            runtime: runtime.clone(),
+            download,
+            geometry: geometry.clone(),
+        })
+    }
 }
 
 /// Returns the result, and then the optimizer state.

@@ -242,6 +242,17 @@ impl Leader {
         Err(Error::new(ErrorCode::DiskFull, message))
     }
 
+    /// Lists the cold base of a step that fits only if its owners hold it, and returns whether their reports are missing.
+    /// Until then the holders of its manifest are assumed to have it, but its copies may have moved.
+    pub(super) fn are_base_holders_awaited(&mut self, state: &ClusterState, round: &Round) -> Result<bool> {
+        let Some(base) = round.get_step_base().filter(|&base| state.is_cold(base)) else { return Ok(false) };
+        let mut costs = SliceCosts::new(state, round);
+        costs.owner_bytes += std::mem::take(&mut costs.input_bytes);
+        let fits_anywhere =
+            self.can_hold_round(&costs, Aggregator::can_store, |it| self.aggregators[it].get_granted_bytes());
+        Ok(!fits_anywhere && self.aggregators.can_replicate() && self.prepare_download(state, base, true)?.is_none())
+    }
+
     /// Refuses a drain that would leave the live round without disk space. No command undoes a drain.
     pub(super) fn check_drain(&self, state: &ClusterState, node: &str) -> Result<()> {
         let Some(round) = state.get_live_round() else { return Ok(()) };

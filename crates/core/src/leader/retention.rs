@@ -77,6 +77,12 @@ impl Leader {
     /// Fails unless `round` fits. The error is retryable while copies or old rounds are deleted, or slices move, to make it fit.
     pub(super) fn claim_capacity(&mut self, state: &ClusterState, round: &Round) -> Result<()> {
         let result = self.check_capacity(state, round);
+        if result.is_ok() && self.are_base_holders_awaited(state, round)? {
+            return Err(Error::new(
+                ErrorCode::Overloaded,
+                "the aggregators are listing their copies of the round's base",
+            ));
+        }
         self.update_copy_counts(state);
         let delay = match &result {
             Ok(()) => self

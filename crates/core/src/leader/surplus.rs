@@ -7,7 +7,7 @@ mod demand;
 mod quarantine;
 mod reclaim;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::aggregators::{AggregatorIndex, Aggregators};
 use super::capacity::SliceCosts;
@@ -24,6 +24,10 @@ use crate::sum_name::SumKey;
 pub(super) struct SurplusDeletion {
     /// The copies to make, each of which lets a full disk delete its own.
     pub moves: Vec<(AggregatorIndex, SumKey, Digest)>,
+    /// When `moves` last changed, or one of their destinations received bytes.
+    moved_at: u64,
+    /// The moves that have timed out, and when the last of them did.
+    stalled_moves: (BTreeSet<(AggregatorIndex, SumKey)>, u64),
     /// The round that the aggregators read, so that its surplus copies or quarantined files can be deleted.
     pub round_to_verify: Option<RoundId>,
     /// The round that waits to open, and would fit after deletions or moves.

@@ -7,18 +7,20 @@
 
 use std::collections::BTreeMap;
 
-use super::{SliceHolders, iterate_slice_holders};
+use super::{SliceHolders, SurplusDeletion, iterate_slice_holders};
 use crate::cluster::{Acceptance, ClusterState};
 use crate::digest::Digest;
 use crate::failure_domain::{are_independent, get_failure_domain};
 use crate::feature_version::FeatureVersion;
 use crate::ids::{RoundId, RoundSet};
 use crate::leader::Leader;
-use crate::leader::aggregators::{Aggregator, AggregatorIndex, compute_hash};
+use crate::leader::aggregators::{Aggregator, AggregatorIndex, OVERLOAD_TIMEOUT_MS, compute_hash};
 use crate::leader::capacity::SliceCosts;
 use crate::leader::cold::compute_fingerprint;
 use crate::leader::copies::{Priority, Usage, split_by_priority};
 use crate::sum_name::SumKey;
+
+const MOVE_RETRY_DELAY_MS: u64 = 2 * OVERLOAD_TIMEOUT_MS;
 
 /// The space for moved copies on each aggregator.
 type Destinations = BTreeMap<AggregatorIndex, u64>;
@@ -69,8 +71,12 @@ impl Leader {
         let full = [Priority::Demanded, Priority::Latest, Priority::Pinned, Priority::Other]
             .map(|it| self.list_full_disks(it));
         let sizes = Vec::from_iter(self.list_destinations(state).into_iter().map(|(it, bytes)| (it, bytes.ilog2())));
-        let versions =
-            (state.kept_changed_at, state.has_feature_version(FeatureVersion::V8), self.find_next_step_base());
+        let versions = (
+            state.kept_changed_at,
+            state.has_feature_version(FeatureVersion::V8),
+            self.find_next_step_base(),
+            self.surplus.stalled_moves.0.is_empty(),
+        );
         compute_hash((compute_fingerprint(&self.aggregators), versions, &self.aggregators.owners, full, sizes))
     }
 
@@ -148,7 +154,9 @@ impl Leader {
                 continue;
             }
             let candidates = destinations.iter_mut().filter(|(index, free_bytes)| {
-                **free_bytes >= file_bytes && aggregators.is_in_new_domain(**index, key, digest)
+                **free_bytes >= file_bytes
+                    && aggregators.is_in_new_domain(**index, key, digest)
+                    && !self.surplus.stalled_moves.0.contains(&(**index, key))
             });
             if let Some((&index, free_bytes)) = candidates.max_by_key(|it| (running.get(&key) == Some(it.0), *it.1)) {
                 *free_bytes -= file_bytes;
@@ -158,8 +166,21 @@ impl Leader {
         moves
     }
 
+    /// Sets moves aside that deliver nothing, so that other destinations and rounds get their turn.
+    fn review_moves(&mut self) {
+        let (SurplusDeletion { moves, moved_at, stalled_moves, .. }, now) = (&mut self.surplus, self.clock.get_now());
+        *moved_at = moves.iter().map(|&(index, ..)| self.aggregators[index].copied_at).fold(*moved_at, u64::max);
+        if !moves.is_empty() && now >= *moved_at + OVERLOAD_TIMEOUT_MS {
+            stalled_moves.0.extend(moves.iter().map(|&(index, key, _)| (index, key)));
+            stalled_moves.1 = now;
+        } else if now >= stalled_moves.1 + MOVE_RETRY_DELAY_MS {
+            stalled_moves.0.clear();
+        }
+    }
+
     /// Chooses the round to verify and its moves, and returns the copies to delete now.
     pub(super) fn reclaim_space(&mut self, state: &ClusterState) -> Vec<(AggregatorIndex, SumKey)> {
+        self.review_moves();
         let (mut round_to_verify, mut deletions, mut moves) = (None, Vec::new(), Vec::new());
         let is_needed = state.has_feature_version(FeatureVersion::V7)
             && !self.aggregators.is_any_unknown()
@@ -201,8 +222,11 @@ impl Leader {
             self.aggregators.mark_all_assignments_changed();
             self.aggregators.is_inventory_changed = true;
         }
-        self.aggregators.is_inventory_changed |= self.surplus.moves != moves;
-        self.surplus.moves = moves;
+        moves.sort_unstable_by_key(|&(_, key, _)| key);
+        if self.surplus.moves != moves {
+            (self.surplus.moves, self.surplus.moved_at) = (moves, self.clock.get_now());
+            self.aggregators.is_inventory_changed = true;
+        }
         deletions
     }
 }

@@ -5,12 +5,21 @@ use rand::{Rng, SeedableRng};
 
 use super::disks::Cluster;
 use super::*;
+use crate::ids::RoundId;
 use crate::leader::capacity::SliceCosts;
 use crate::protocol::report::SUM_FILE_OVERHEAD_BYTES;
 
 const SLICE_COUNT: u64 = 12;
 
 impl Cluster {
+    fn with_equal_slices(aggregator_count: usize) -> Self {
+        let mut cluster = Self::new(aggregator_count, SLICE_COUNT as u32);
+        let state = &cluster.harness.fixture.state;
+        let byte_count = SliceCosts::new(state, &state.predict_round()).owner_bytes - SUM_FILE_OVERHEAD_BYTES;
+        cluster.harness.scripts.iter_mut().for_each(|script| script.byte_count = byte_count);
+        cluster
+    }
+
     /// Returns whether the disks have space for two copies of `round_count` rounds.
     fn can_hold_rounds(&self, round_count: u64) -> bool {
         let get_size = |index: usize| if self.harness.scripts[index].is_silent { 0 } else { self.disk_sizes[&index] };
@@ -50,15 +59,41 @@ impl Cluster {
 }
 
 fn build_random_cluster(random: &mut StdRng) -> (Cluster, u64) {
-    let mut cluster = Cluster::new(random.random_range(5..=9), SLICE_COUNT as u32);
-    let state = &cluster.harness.fixture.state;
-    let byte_count = SliceCosts::new(state, &state.predict_round()).owner_bytes - SUM_FILE_OVERHEAD_BYTES;
-    cluster.harness.scripts.iter_mut().for_each(|script| script.byte_count = byte_count);
+    let mut cluster = Cluster::with_equal_slices(random.random_range(5..=9));
     let round_count = [1, 3, 8, 70][random.random_range(0..4)];
     cluster.set_copy_count(random.random_range(2..=3));
     (0..round_count).for_each(|_| cluster.commit_round());
     cluster.run_for(2000);
     (cluster, round_count)
+}
+
+#[test]
+fn move_copies_to_another_disk_if_one_receives_nothing() {
+    let mut cluster = Cluster::with_equal_slices(6);
+    cluster.set_copy_count(2);
+    (0..4).for_each(|_| cluster.commit_round());
+    for (index, free_count) in [0, 0, 0, 0, 100, 50].into_iter().enumerate() {
+        cluster.disk_sizes.insert(index, cluster.harness.scripts[index].sums.len() as u64 + free_count);
+    }
+    cluster.apply_assignments();
+    cluster.harness.scripts[4].applied_serial = Some(cluster.harness.get_assignment(4).cursor.serial);
+    assert_eq!(cluster.wait_for_opening(), None);
+}
+
+#[test]
+fn refuse_a_step_whose_cold_base_has_left_its_recorded_holders_and_fits_nowhere_else() {
+    let mut cluster = Cluster::with_equal_slices(4);
+    (0..70).for_each(|_| cluster.commit_round());
+    cluster.harness.scripts.iter_mut().for_each(|script| script.sums.retain(|key| key.name.round != RoundId(1)));
+    for (index, script) in cluster.harness.scripts.iter().enumerate() {
+        cluster.disk_sizes.insert(index, script.sums.len() as u64 + SLICE_COUNT + 1);
+    }
+    cluster.run_for(2000);
+    let request = Request::OpenRollback { request_id: u64::MAX, base: RoundId(1) };
+    for expected in [ErrorCode::Overloaded, ErrorCode::DiskFull] {
+        assert_eq!(cluster.harness.get_error_code(&Identity::FIRST_OPERATOR, request.clone()), Some(expected));
+        cluster.run_for(1000);
+    }
 }
 
 #[test]
