@@ -1,9 +1,11 @@
 """A round that is hidden from sites, such as a mean that lacks its noise."""
 
 import pytest
+from safetensors.numpy import load_file, save_file
 
 from tests.support.command import EXIT_REFUSED, wait_until
 from tests.support.connections import create_tls_context, exchange_messages, get_node_address, open_connection
+from tests.support.reference import assert_same_tensors, generate_vector
 from tests.test_keys import add_operator
 
 
@@ -62,3 +64,17 @@ def test_schedule_waits_while_its_base_is_hidden(cluster, workload):
     assert not status["healthy"]
     assert cluster.run_command("model", "publish", workload.model_path).expect_success()["round"] == 3
     assert cluster.run_command("round", "next", site=1).expect_success()["base"] == 3
+
+
+def test_later_round_has_the_frozen_tensors_and_files_of_a_hidden_publish(start_cluster, tmp_path):
+    model = {name: generate_vector([index], 1000) for index, name in enumerate("ab")}
+    save_file(model, model_path := tmp_path / "model.safetensors")
+    save_file({"a": generate_vector([9], 1000)}, update_path := tmp_path / "update.safetensors")
+    (config_path := tmp_path / "config.json").write_text("{}")
+    cluster = start_cluster(model_path, [1], coordinators=1, aggregators=2)
+    cluster.run_command("model", "publish", model_path, freeze="b", files=config_path).expect_success()
+    hide_round(cluster, 1)
+    cluster.run_round({1: update_path}, min_sites=1)
+    cluster.run_command("fetch", f"{tmp_path}/output/", site=1).expect_success()
+    assert_same_tensors(load_file(tmp_path / "output/model.safetensors"), model | load_file(update_path))
+    assert (tmp_path / "output/config.json").read_text() == "{}"

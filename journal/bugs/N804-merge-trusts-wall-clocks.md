@@ -19,6 +19,6 @@ that its own skip knew of, because the skipped coordinators had stopped. Otherwi
 | Always the cautious value | Would undo the operator's last change in the usual case |
 
 **Cost.** After two skips from one backup, a later and more permissive value must be set again. The schedule, the site timeout, the gateway, invitations and metrics have no cautious value,
-so the wall clocks still choose there, with the warning. Changes from before feature version 8 name no skip, and count as undecided among themselves.
+so the wall clocks still choose there, with the warning. Changes from before feature version 8 name no skip. They are ordered only if one log has never skipped, and the other has never merged.
 
 **Tests.** tests/test_merge_conflicts.py, and `restore/causality_tests.rs`, which merges both ways under a day of skew in each direction.

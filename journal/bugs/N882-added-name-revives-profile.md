@@ -14,6 +14,8 @@ A site's earlier certificate returned in the same way.
 - Generations follow the wall clock, so a skipped log with a fast clock was beyond any revocation. A skip now moves them two days ahead.
 - The leader and `recover` refuse a certificate whose role differs from the log's. A merge revokes the certificates of the role that does not stay.
 
+An independent test of the fix, by a model, found that the merge then revoked the new profile too, if the earlier one had renewed itself or added the name. A merge now revokes a name only if such a certificate is still valid.
+
 **Cost.** A site that is added again after a skip needs its new profile, also after the merge.
 
 **Tests.** tests/test_merge_conflicts.py, and `no_certificate_of_a_skipped_log_outlasts_a_revocation_or_an_addition_of_its_name`.

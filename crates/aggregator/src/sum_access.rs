@@ -30,7 +30,7 @@ impl SumSource for Arc<Node> {
             _ => {
                 let retention = &self.state.lock().retention;
                 retention.is_kept_result(&key.name)
-                    && (identity.may_read_hidden_rounds() || !retention.is_hidden(key.name.round))
+                    && (identity.may_read_hidden_rounds() || !retention.is_hidden(key.name.round, key.slice))
             }
         };
         is_allowed.then(|| self.find_durable_sum(key)).flatten().ok_or_else(|| {

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use crate::ids::{RoundId, RoundSet};
+use crate::ids::{RoundId, RoundSet, SliceIndex};
 use crate::protocol::assignment::Assignment;
 use crate::protocol::metadata::MetadataHead;
 use crate::sum_name::{SumKind, SumName};
@@ -21,6 +21,7 @@ pub struct Retention {
     last_round: RoundId,
     kept_rounds: RoundSet,
     hidden_rounds: RoundSet,
+    shared_slices: Vec<(RoundId, SliceIndex)>,
     hot_results: HashSet<SumName>,
     cold_results: HashSet<SumName>,
     /// The rounds of `hot_results` and `cold_results`.
@@ -40,6 +41,7 @@ impl Retention {
         if let Some(kept) = &assignment.kept_results {
             self.kept_rounds.clone_from(&kept.rounds);
             self.hidden_rounds.clone_from(&kept.hidden_rounds);
+            self.shared_slices.clone_from(&kept.shared_slices);
             self.hot_results = kept.hot_results.iter().copied().collect();
         }
         self.cold_results = assignment.cold_results.iter().copied().collect();
@@ -100,8 +102,9 @@ impl Retention {
         self.hot_results.contains(name) || self.cold_results.contains(name) || self.is_unlisted_result(name)
     }
 
-    pub fn is_hidden(&self, round: RoundId) -> bool {
+    pub fn is_hidden(&self, round: RoundId, slice: SliceIndex) -> bool {
         self.hidden_rounds.contains(round.0)
+            && !self.shared_slices.iter().any(|&(id, first)| id == round && slice >= first)
     }
 
     pub fn is_garbage(&self, name: &SumName) -> bool {
@@ -141,9 +144,15 @@ mod tests {
         });
         let mut retention = Retention::default();
         assert!(!retention.is_garbage(&deleted));
-        for kept_results in
-            [Some(KeptResults { rounds: [1, 3].into(), hot_results: vec![kept], hidden_rounds: RoundSet::new() }), None]
-        {
+        for kept_results in [
+            Some(KeptResults {
+                rounds: [1, 3].into(),
+                hot_results: vec![kept],
+                hidden_rounds: RoundSet::new(),
+                shared_slices: vec![],
+            }),
+            None,
+        ] {
             let (cursor, last_round) = (Default::default(), RoundId(4));
             let assignment = Assignment {
                 cursor,

@@ -119,6 +119,12 @@ fn keep_models_records_and_revocations_when_logs_diverge() {
     assert!(total.merged_log_count >= RESTORE_SEED_COUNT, "the seeds miss a path: {total:?}");
 }
 
+/// In these, two logs publish a model with the same files under one number.
+#[test]
+fn keep_the_results_of_two_logs_that_share_a_model() {
+    [2200, 2534, 5420, 5988].into_par_iter().for_each(|seed| _ = restores::run_seed(seed).unwrap());
+}
+
 /// These have slow uplinks with long queues, or one connection on each aggregator.
 #[test]
 fn finish_the_rounds_of_the_slowest_seeds() {

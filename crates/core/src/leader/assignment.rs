@@ -4,7 +4,7 @@ use super::Leader;
 use super::aggregators::Aggregator;
 use super::copies::collect_priority_rounds;
 use crate::cluster::{ClusterState, Round};
-use crate::ids::Version;
+use crate::ids::{RoundId, SliceIndex, Version};
 use crate::protocol::assignment::{Assignment, AssignmentCursor, KeptResults, RoundAssignment};
 use crate::sum_name::SumName;
 
@@ -14,11 +14,11 @@ const MAX_HOT_BATCH_COUNT: usize = 3;
 fn build_kept_results(state: &ClusterState) -> KeptResults {
     let hot = state.iterate_hot_results().rev().take(MAX_HOT_BATCH_COUNT * state.get_batch_round_count());
     let hot_results = hot.flat_map(|(_, manifest)| manifest.iterate_names()).collect();
-    KeptResults {
-        rounds: state.collect_kept_rounds() | state.collect_unresolved_rounds(),
-        hot_results,
-        hidden_rounds: state.collect_hidden_results(),
-    }
+    let hidden_rounds = state.collect_hidden_results();
+    let storing_rounds = (&hidden_rounds & state.collect_frozen_rounds()).into_iter().map(RoundId);
+    let shared_slices = storing_rounds.map(|id| (id, SliceIndex(state.find_model(id).vector.slice_count))).collect();
+    let rounds = state.collect_kept_rounds() | state.collect_unresolved_rounds();
+    KeptResults { rounds, hot_results, hidden_rounds, shared_slices }
 }
 
 /// Returns the live round's base or, without one, the latest result that sites can read.

@@ -70,6 +70,9 @@ pub struct KeptResults {
     /// Those that only `Identity::may_read_hidden_rounds` may download.
     #[serde(default, skip_serializing_if = "RoundSet::is_empty")]
     pub hidden_rounds: RoundSet,
+    /// For each of those that stores frozen tensors or files, their first slice. Later rounds have these slices too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shared_slices: Vec<(RoundId, SliceIndex)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

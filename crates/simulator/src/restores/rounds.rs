@@ -79,6 +79,11 @@ impl Cluster {
             Acceptance { name, holders: self.holders[..2].to_vec(), slices, state: Vec::new() }
         };
         let mut sums: Vec<_> = names.iter().map(build_sum).collect();
+        // Equal files have equal bytes, also if two logs have published them under one number.
+        if let Some(files) = self.state.get_live_round().and_then(|round| round.new_model.as_ref()?.files.as_ref()) {
+            let digest = Digest::hash_parts(&[format!("{files:?}").as_bytes()]);
+            sums[0].slices.last_mut().expect("the files are the last slice").digest = digest;
+        }
         let acceptance = Acceptance { state: sums.split_off(1), ..sums.remove(0) };
         self.apply_command(None, Command::Accept(acceptance)).expect("the holders are current");
     }

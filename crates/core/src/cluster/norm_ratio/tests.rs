@@ -228,23 +228,39 @@ fn keep_the_median_beside_a_site_whose_norm_has_fallen() {
     }
 }
 
+/// Commits a round of weights with an optimizer on the last round, and returns its refusals.
+fn run_adam_round(fixture: &mut Fixture, norms: [f32; 3]) -> Vec<(u64, ErrorCode)> {
+    let options = OptimizerOptions { optimizer: Some(OptimizerKind::Adam), ..Default::default() };
+    let (base, optimizer) = (Some(fixture.state.last_round), options.build_round_options().unwrap().optimizer);
+    fixture.open_round(RoundOptions { base, optimizer, ..build_options(None) });
+    (1..).zip(norms).for_each(|(site, norm)| _ = fixture.offer_norm(site, norm));
+    fixture.change_round(RoundChange::Cutoff);
+    fixture.accept_checkpoints();
+    fixture.accept_step_outputs();
+    fixture.list_refusals()
+}
+
 #[test]
 fn keep_the_norm_of_the_model_through_a_step_of_large_weights() {
-    let mut fixture = create_fixture(3);
-    fixture.publish_norm(8.0);
-    let optimizer = OptimizerOptions { optimizer: Some(OptimizerKind::Adam), ..Default::default() };
-    let optimizer = optimizer.build_round_options().unwrap().optimizer;
-    for (base, norms) in (1..).zip([[160.0, 160.0, 8.0], [160.0, 160.0, 8.0], [8.0; 3]]) {
-        fixture.open_round(RoundOptions {
-            base: Some(RoundId(base)),
-            optimizer: optimizer.clone(),
-            ..build_options(None)
-        });
-        assert_eq!(fixture.offer_norm(1, 0.1).unwrap_err().code, TOO_SMALL);
-        (1..).zip(norms).for_each(|(site, norm)| fixture.offer_norm(site, norm).unwrap());
-        fixture.accept_checkpoints();
-        fixture.accept_step_outputs();
+    // A publish with the norm 0 leaves that of the model unknown.
+    for (published_norm, large_round_count) in [(8.0, 3), (0.0, 1)] {
+        let mut fixture = create_fixture(3);
+        fixture.publish_norm(published_norm);
+        (0..large_round_count).for_each(|_| _ = run_adam_round(&mut fixture, [1e6; 3]));
+        assert_eq!(run_adam_round(&mut fixture, [8.0; 3]), []);
+        assert_eq!(run_adam_round(&mut fixture, [0.1, 0.1, 8.0]), [(1, TOO_SMALL), (2, TOO_SMALL)]);
     }
+}
+
+#[test]
+fn refuse_an_undeclared_delta_while_the_model_grows_under_an_optimizer() {
+    let mut fixture = create_fixture(3);
+    fixture.publish_norm(1.0);
+    assert_eq!(run_adam_round(&mut fixture, [100.0; 3]), []);
+    for _ in 0..4 {
+        assert_eq!(run_adam_round(&mut fixture, [1.0, 100.0, 100.0]), [(1, TOO_SMALL)]);
+    }
+    assert_eq!(run_adam_round(&mut fixture, [1.0, 1.0, 100.0]), [(1, TOO_SMALL), (2, TOO_SMALL)]);
 }
 
 #[test]

@@ -49,6 +49,12 @@ impl Timelines {
         earlier_skips.is_some_and(|skips| other_skip.is_none_or(|other| skips.contains(&other)))
     }
 
+    /// Returns whether `change` follows a skip from before feature version 8, and `other` has none. Without a merge, both
+    /// times are from this log.
+    fn follows_unmarked_skip(&self, change: SettingChange, other: &Self) -> bool {
+        self.fork_count == 0 && !other.has_skipped() && self.skipped_log.precedes_time(change.time_ms)
+    }
+
     /// Adds the skips of a merged log.
     pub(super) fn merge_skips(&mut self, other: &Self) {
         if other.last_skip.is_some_and(|skip| !self.earlier_skips.contains_key(&skip)) {
@@ -69,6 +75,8 @@ impl Timelines {
         let by_entries = has_reached(self, lost).cmp(&has_reached(other, own));
         let by_skips =
             self.is_later_skip(own.last_skip, lost.last_skip).cmp(&other.is_later_skip(lost.last_skip, own.last_skip));
+        let by_skips =
+            by_skips.then(self.follows_unmarked_skip(own, other).cmp(&other.follows_unmarked_skip(lost, self)));
         // An undecided value stands for two changes, and names the skip of only one.
         let is_undecided = [self, other].iter().any(|log| log.undecided_settings.contains(key));
         Some(if is_undecided { by_entries } else { by_entries.then(by_skips) }).filter(|order| order.is_ne())

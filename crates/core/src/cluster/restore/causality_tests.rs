@@ -172,6 +172,36 @@ fn no_certificate_of_a_skipped_log_outlasts_a_revocation_or_an_addition_of_its_n
     }
 }
 
+#[test]
+fn operator_that_is_added_again_outlasts_its_renewal_in_the_skipped_log() {
+    let [mut skipped, mut restored] = build_logs(0);
+    let caller = add_operator(&mut skipped, OperatorRole::Admin);
+    let renewal = skipped.apply(Command::ChangeAccess { caller, change: AccessChange::RenewOperator });
+    let Ok(Outcome::Generation(generation)) = renewal else { panic!("{renewal:?} has no generation") };
+    let renewed = Identity::build_operator("alice", generation);
+    skipped.commit(Command::ChangeAccess { caller: renewed.clone(), change: AccessChange::ConfirmRenewal });
+    skip_aggregator(&mut restored);
+    let added = add_operator(&mut restored, OperatorRole::Admin);
+    for Fixture { state, .. } in merge_both_ways(&skipped, &restored) {
+        assert_eq!([&renewed, &added].map(|identity| state.revocations.is_revoked(identity)), [true, false]);
+    }
+}
+
+#[test]
+fn change_after_a_skip_by_release_0_7_0_overrides_the_skipped_log() {
+    for [cautious, permissive] in list_change_pairs() {
+        let [mut skipped, mut restored] = build_logs(DAY_MS);
+        skipped.commit(cautious);
+        skip_aggregator(&mut restored);
+        (restored.state.timelines.last_skip, restored.state.timelines.earlier_skips) = Default::default();
+        restored.now_ms += 1;
+        restored.commit(permissive);
+        for merged in merge_both_ways(&skipped, &restored) {
+            assert_eq!(describe_values(&merged), describe_values(&restored));
+        }
+    }
+}
+
 fn add_aggregator(name: &str, private_address: &str, failure_domain: &str) -> Command {
     let [name, private_address, failure_domain] = [name, private_address, failure_domain].map(String::from);
     Command::AddNode(NodeSpec {

@@ -36,6 +36,8 @@ pub(in crate::cluster) enum Change {
 pub(super) struct LostRevocations {
     operators: BTreeSet<String>,
     sites: BTreeSet<SiteId>,
+    /// The names and generations that a revoked certificate has obtained.
+    admissions: BTreeSet<(String, u32)>,
 }
 
 /// Returns the operators that `changes` leave revoked.
@@ -105,19 +107,23 @@ impl ClusterState {
             }));
         }
         // A certificate of one log also works in the other, so its descendants can be in either.
-        let mut visited = BTreeSet::new();
         while let Some((name, generation)) = unauthorized.pop() {
-            if visited.insert((name, generation)) {
-                lost.operators.insert(name.clone());
-                let identity = Identity::build_operator(name, generation);
-                unauthorized.extend(select_admissions(&all_changes, |issuer, _| *issuer == identity));
+            if lost.admissions.insert((name.clone(), generation)) {
+                let is_issuer = |issuer: &Identity, _| matches!(issuer, Identity::Operator { name: other, generation: own, .. } if other == name && *own == generation);
+                unauthorized.extend(select_admissions(&all_changes, is_issuer));
             }
         }
         lost
     }
 
     /// Call it once the configurations are merged and the next timeline has begun.
-    pub(super) fn apply_lost_revocations(&mut self, lost: LostRevocations) {
+    pub(super) fn apply_lost_revocations(&mut self, mut lost: LostRevocations) {
+        // A name that was added again has revoked its earlier certificates, and keeps its new one.
+        let is_covered = |(name, generation): &(String, u32)| {
+            self.has_feature_version(FeatureVersion::V8)
+                && self.revocations.is_revoked(&Identity::build_operator(name, *generation))
+        };
+        lost.operators.extend(lost.admissions.into_iter().filter(|entry| !is_covered(entry)).map(|(name, _)| name));
         // Both calls fail only for a name that neither log has.
         lost.operators.into_iter().for_each(|name| _ = self.revoke_operator(name));
         for id in lost.sites {

@@ -37,6 +37,11 @@ impl SkippedLog {
         (!self.aggregators.is_empty()).then_some(self.last_round)
     }
 
+    /// Returns whether the log has skipped an aggregator, for the last time before `time_ms`.
+    pub fn precedes_time(&self, time_ms: UnixMillis) -> bool {
+        (1..time_ms).contains(&self.last_round.0)
+    }
+
     /// Each recovery that skips an aggregator raises `last_round`.
     pub fn has_same_skips(&self, other: &Self) -> bool {
         self.last_round == other.last_round

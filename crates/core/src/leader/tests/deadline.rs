@@ -12,7 +12,7 @@ const OVERTIME_DROP: ErrorCode = ErrorCode::DroppedOvertime;
 const SLOW_DROP: ErrorCode = ErrorCode::DroppedSlow;
 
 #[derive(Clone, Copy)]
-enum Activity {
+pub(super) enum Activity {
     /// At the rate at which the whole share takes this many seconds.
     Sending(u64),
     Disconnected,
@@ -22,8 +22,8 @@ enum Activity {
 }
 
 /// A round of eight sites by default. The deadline is 200 s, the overtime 100 s and the site timeout 30 s.
-struct Uploads {
-    harness: Harness,
+pub(super) struct Uploads {
+    pub(super) harness: Harness,
     tracker: WaitTracker,
     remaining_bytes: Vec<u64>,
     second: u64,
@@ -68,12 +68,12 @@ impl Uploads {
         self
     }
 
-    fn start_all() -> Self {
+    pub(super) fn start_all() -> Self {
         Self::new().offer_all()
     }
 
     /// `get_activity` takes the site and the second.
-    fn run_for(&mut self, seconds: u64, get_activity: impl Fn(u64, u64) -> Activity) {
+    pub(super) fn run_for(&mut self, seconds: u64, get_activity: impl Fn(u64, u64) -> Activity) {
         for _ in 0..seconds {
             self.second += 1;
             let (mut demands, mut ingress_bytes) = (Vec::new(), 0);

@@ -10,6 +10,7 @@ mod deadline;
 mod disk_space;
 mod disks;
 mod feature_gates;
+mod known_bugs;
 mod observations;
 mod placement;
 mod random_requests;

@@ -15,7 +15,7 @@ impl Harness {
         }
     }
 
-    fn set_silence(&mut self, index: usize, sites: &[u64], silent_ms: u64) {
+    pub(super) fn set_silence(&mut self, index: usize, sites: &[u64], silent_ms: u64) {
         let build_wait = |&site| SiteWait { site: SiteId(site), is_connected: true, silent_ms, ..SiteWait::default() };
         let expected_count = self.fixture.state.sites.len() as u32;
         self.scripts[index].progress.wait_report = WaitReport {
@@ -45,7 +45,7 @@ fn start_harness() -> Harness {
     harness
 }
 
-fn build_unreachable_report(indexes: &[usize]) -> SiteReport {
+pub(super) fn build_unreachable_report(indexes: &[usize]) -> SiteReport {
     let unreachable = indexes.iter().map(|&index| get_name(index)).collect();
     SiteReport { unreachable, reachable_count: 4 - indexes.len() as u32, ..SiteReport::default() }
 }
@@ -192,7 +192,7 @@ fn keep_sites_that_queue_for_an_overloaded_leader_until_the_deadline() {
 
 /// Returns the seconds until all `lost_sites` are dropped. Each aggregator has a range of 64 sites, and waits for the
 /// lost ones in it.
-fn measure_outage_seconds(harness: &mut Harness, lost_sites: &[u64]) -> u64 {
+pub(super) fn measure_outage_seconds(harness: &mut Harness, lost_sites: &[u64]) -> u64 {
     let mut awaited_since = BTreeMap::new();
     for seconds in 1..200 {
         let uploading: Vec<_> = harness.fixture.get_round().iterate_uploading_sites().map(|site| site.0).collect();
@@ -221,7 +221,7 @@ fn measure_outage_seconds(harness: &mut Harness, lost_sites: &[u64]) -> u64 {
 }
 
 /// Sites 1 to 116 of 200 are accepted.
-fn start_half_accepted_round() -> Harness {
+pub(super) fn start_half_accepted_round() -> Harness {
     let mut harness = Harness::new(200, 2, 2);
     harness.start_round(None);
     harness.finish_pass(3);
