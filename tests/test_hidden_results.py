@@ -76,5 +76,6 @@ def test_later_round_has_the_frozen_tensors_and_files_of_a_hidden_publish(start_
     hide_round(cluster, 1)
     cluster.run_round({1: update_path}, min_sites=1)
     cluster.run_command("fetch", f"{tmp_path}/output/", site=1).expect_success()
-    assert_same_tensors(load_file(tmp_path / "output/model.safetensors"), model | load_file(update_path))
+    (weights_path,) = (tmp_path / "output").glob("*.safetensors")
+    assert_same_tensors(load_file(weights_path), model | load_file(update_path))
     assert (tmp_path / "output/config.json").read_text() == "{}"
