@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 /// A release raises this if an earlier one would misread its records by skipping their new fields.
 const FORMAT_VERSION: u8 = 2;
 /// Of the `Configuration` on the aggregators from feature version 8 on. Releases before 0.8.0 do not check a head's feature
-/// version, so only this keeps their `recover` from skipping what they do not know.
+/// version, so only this keeps their `recover` from skipping what they do not know. Raft's requests have it likewise.
 pub const VERSIONED_FORMAT_VERSION: u8 = 3;
 
 #[derive(Debug, thiserror::Error)]

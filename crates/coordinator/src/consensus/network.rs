@@ -11,14 +11,16 @@ use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
     VoteResponse,
 };
-use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
+use openraft::{AnyError, EntryPayload, RaftNetworkFactory, RaftNetworkV2};
+use shardfold_core::cluster::{Command, TimelineCommand};
+use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::ids::RoundId;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::peer::{PeerClient, PeerRequest, PeerResponse, Peers, RaftRequest};
 use crate::storage::Storage;
-use crate::types::{Member, RaftId, Snapshot, Types, Vote};
+use crate::types::{Entry, Member, RaftId, Snapshot, Types, Vote};
 
 const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
 /// Longer than the time between two campaigns. A connection from an earlier election may be dead.
@@ -85,6 +87,15 @@ fn build_unreachable(reason: impl ToString) -> Unreachable<Types> {
     Unreachable::new(&AnyError::error(reason))
 }
 
+fn raises_to_version_8(entry: &Entry) -> bool {
+    let EntryPayload::Normal(proposal) = &entry.payload else { return false };
+    match &*proposal.command {
+        Command::RaiseFeatureVersion(version) => *version >= FeatureVersion::V8,
+        Command::Timeline(TimelineCommand::Recover(recovery)) => recovery.feature_version >= FeatureVersion::V8,
+        _ => false,
+    }
+}
+
 impl RaftClient {
     /// Sends the history records that the target lacks. They must be there before a snapshot that refers to them.
     async fn send_history(&mut self, option: RPCOption) -> Result<(), StreamingError<Types>> {
@@ -127,6 +138,9 @@ impl RaftClient {
         let caller_address = membership.get_node(&self.storage.log.get_raft_id()).map(|member| member.address.clone());
         let is_state_confirmed = self.client.peers.is_state_confirmed.load(Ordering::Relaxed);
         let lineage = Some(self.storage.machine.read_state().get_lineage());
+        // An earlier release would apply these entries by its own rules, and keep that state after its upgrade.
+        self.client.is_versioned = self.storage.machine.read_state().has_feature_version(FeatureVersion::V8)
+            || matches!(&request, RaftRequest::Append(append) if append.entries.iter().any(raises_to_version_8));
         let request = PeerRequest::Raft {
             target: self.target,
             caller_address,

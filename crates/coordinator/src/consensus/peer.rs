@@ -31,7 +31,7 @@ use tokio_util::sync::CancellationToken;
 use super::ClientKind;
 use super::duplicates::{BootId, BootIdStore};
 use crate::clock::ClockReading;
-use crate::record::{decode_record, encode_record};
+use crate::record::{VERSIONED_FORMAT_VERSION, decode_record, encode_record, encode_record_as};
 use crate::storage::HistoryRow;
 use crate::types::{Member, RaftId, SnapshotMeta, Types, Vote};
 
@@ -257,11 +257,13 @@ pub struct PeerClient {
     pub address: String,
     connection: Option<PeerConnection>,
     padding_bytes: usize,
+    /// Requests have a format that releases before 0.8.0 refuse.
+    pub(super) is_versioned: bool,
 }
 
 impl PeerClient {
     pub fn new(peers: Arc<Peers>, address: String) -> Self {
-        Self { peers, address, connection: None, padding_bytes: 0 }
+        Self { peers, address, connection: None, padding_bytes: 0, is_versioned: false }
     }
 
     /// Pads the next call, so that a `Ping` fails on a path that loses large packets in either direction.
@@ -285,8 +287,11 @@ impl PeerClient {
         hedge_delay: Duration,
     ) -> anyhow::Result<(NodeName, PeerResponse)> {
         let padding = vec![0; std::mem::take(&mut self.padding_bytes)];
-        let request =
-            ByteBuf::from(encode_record(&Envelope { boot_id: self.peers.boot_id, message: request, padding }));
+        let envelope = Envelope { boot_id: self.peers.boot_id, message: request, padding };
+        let request = ByteBuf::from(match self.is_versioned {
+            true => encode_record_as(VERSIONED_FORMAT_VERSION, &envelope),
+            false => encode_record(&envelope),
+        });
         let transfer_time = Duration::from_secs_f64(request.len() as f64 / MIN_BYTES_PER_SECOND);
         let call_timeout = CALL_TIMEOUT + transfer_time;
         // The connection is put back only after a whole exchange, so a cancelled call cannot leave a response behind.
