@@ -473,6 +473,37 @@ def test_bfloat16_module_is_refused_although_the_result_is_bfloat16(cluster, ope
         loop.load_result()
 
 
+def train_submodule_with_a_mask(operator, client):
+    def build_module():
+        torch.manual_seed(0)
+        shared = torch.nn.Sequential(torch.nn.Linear(7, 5), torch.nn.Linear(5, 3))
+        shared.register_buffer("mask", torch.tensor([0.1, -torch.inf, torch.finfo().min, 0.3]))
+        own = torch.nn.Sequential(torch.nn.Linear(9, 11), torch.nn.Linear(3, 13))
+        return torch.nn.ModuleDict({"shared": shared, "own": own})
+
+    module, expected = build_module().bfloat16(), build_module().shared.state_dict()
+    engine = create_engine(module, 2, round_robin_gradients=True)
+    if distributed.get_rank() == 0:
+        base = operator.publish(expected, new_layout=True, copy="mask", progress=False)["round"]
+        operator.open_round([1], base=base, min_sites=1, **ROUND_OPTIONS["weights"])
+    distributed.barrier()
+    with shardfold.SiteLoop(
+        client, engine.module.shared, group=distributed.group.WORLD, allow_unchanged=True
+    ) as loop:
+        next(iter(loop))
+        assert_same_tensors(
+            module.shared.state_dict(), {name: item.bfloat16() for name, item in expected.items()}
+        )
+        module.shared.mask[3] = expected["mask"][3] = 0
+        loop.submit()
+    assert_same_tensors(operator.fetch_state_dict(progress=False)[1], expected)
+
+
+def test_submodule_keeps_its_masters_and_its_mask(cluster, operator, start_ranks):
+    """On rank 1, DeepSpeed's links name no parameter of the submodule."""
+    wait_for_ranks(start_ranks(2, train_submodule_with_a_mask, operator, cluster.connect_site(1)))
+
+
 def create_engine_in_an_iteration(client):
     for group in (None, distributed.group.WORLD):
         module = ParallelLayers(*build_networks(0))

@@ -28,7 +28,12 @@ from shardfold._site_loop.copies import (
 from shardfold._site_loop.downloader import Base, Downloader
 from shardfold._site_loop.feedback import ErrorFeedback
 from shardfold._site_loop.frozen import FrozenTensors
-from shardfold._site_loop.masters import MasterWeights, select_master_names, select_untrained_names
+from shardfold._site_loop.masters import (
+    MasterWeights,
+    search_partitions,
+    select_master_names,
+    select_untrained_names,
+)
 from shardfold._site_loop.model import LocalModel, omit_statistics
 from shardfold._site_loop.resharding import Resharder
 from shardfold._site_loop.rounds import (
@@ -428,6 +433,8 @@ class SiteLoop:
 
     def _check_training(self, base: Base, list_deltas: Callable[[], list[Shards]]) -> LocalModel:
         """Returns the model's tensors, unless the iteration has evidently not trained them from `base`."""
+        if self._masters.names:  # The iteration can have created another engine.
+            search_partitions(self.model, list_source_tensors(self._get_source()))
         model = self._match_model(base)
         tensors = model.select_tensors(base.tensors)
         self._training_check.check_master_weights(tensors)
@@ -508,6 +515,7 @@ class SiteLoop:
 
         def select_names() -> bool:
             tensors = list_source_tensors(self._get_source())
+            search_partitions(self.model, tensors)
             local_names = list_local_names(self._get_source(), tensors)
             names = select_master_names(tensors, local_names, description, self._tied)
             self._downloader.rounded_names = select_untrained_names(tensors, local_names) if names else ()

@@ -12,6 +12,7 @@ from weakref import ref
 from shardfold._site_loop.training import find_modules, get_address
 from shardfold._site_loop.zero import (
     find_master,
+    find_partition,
     has_master,
     is_partitioned,
     is_swapped,
@@ -66,10 +67,18 @@ def pair_values(parameter: Any) -> tuple[Any, Any] | None:
 
 def gather_masters(parameter: Any) -> None:
     """Rounds the master weights of all ranks into a parameter of stage 1 or 2."""
+    torch, pair = sys.modules["torch"], pair_values(parameter)
+    count = torch.tensor(len(pair[0]) if pair else 0, device=parameter.device)
+    torch.distributed.all_reduce(count, group=parameter._dp_group)
+    if int(count) != parameter.numel():
+        raise build_argument_error(
+            f"the ranks find master weights for {int(count)} of the {parameter.numel()} values of a "
+            "parameter; pass the DeepSpeed engine as the model"
+        )
     parameter.detach().zero_()
-    if pair := pair_values(parameter):
+    if pair:
         pair[1].copy_(pair[0])
-    sys.modules["torch.distributed"].all_reduce(parameter.detach(), group=parameter._dp_group)
+    torch.distributed.all_reduce(parameter.detach(), group=parameter._dp_group)
 
 
 def find_different_name(parameters: Mapping[str, Any]) -> str | None:
@@ -91,6 +100,13 @@ def find_engines(model: Any) -> list[Any]:
     return list(
         {id(item): item for item in modules if is_instance(item, "deepspeed", "DeepSpeedEngine")}.values()
     )
+
+
+def search_partitions(model: Any, tensors: Mapping[str, Any]) -> None:
+    """Only parameters outside of `model` may have a link to this rank's partition."""
+    if any(hasattr(item, "_hp_mapping") and find_partition(item) is None for item in tensors.values()):
+        for engine in find_engines(model):
+            record_partitions(engine.parameters())
 
 
 def call_optimizers(optimizers: Iterable[Any], method_name: str) -> None:

@@ -163,14 +163,14 @@ class LocalModel:
                 raise LayoutMismatchError(message, "layout_mismatch")
 
     def compute_start(self, name: str, base: Mapping[str, Any], deltas: Sequence[Shards]) -> Any:
-        """Returns what `load_values` writes to the PyTorch tensor `name`, in host memory, or else None."""
+        """Returns what `load_values` loads into the PyTorch tensor `name`, in float32, or else None."""
         if name not in self._shards:
             raise build_argument_error(
                 f"the cluster has the parameter {name!r} under other names, so the loop cannot load the "
                 "master weights of a new DeepSpeed engine; create the engine once, before the loop"
             )
         for stored_name in (stored_name for stored_name in base if name in self._local_names[stored_name]):
-            start, work = self._shards[name].new_empty(self._shards[name].shape, device="cpu"), Pass()
+            start, work = self._shards[name].new_empty(self._shards[name].shape, device="cpu").float(), Pass()
             target = work.view_target(name, start)
             work.jobs.append(build_sum_job(stored_name, base, deltas, [target], target.dtype))
             work.run_jobs()
@@ -303,26 +303,31 @@ class LocalModel:
         is_delta: bool,
     ) -> None:
         """Copies the tensors, or computes their change since `load_values(base, deltas, start)`."""
-        work, sums = Pass(), Pass()
+        work, has_checksum = Pass(), update.file is not None
         for stored_name, target in update.items():
             name = self._local_names[stored_name][0]
             trained = work.view_source(name, self._shards[name])
             is_change = is_delta and self._get_spec(stored_name)["is_averaged"]
             if not is_change and name in self._rounded_names and self._is_narrower(stored_name):
-                job = build_sum_job(stored_name, base, [], [target], target.dtype, trained)
-                sums.jobs.append(build_sum_job(stored_name, base, [update], [target], target.dtype))
-            elif not is_change:
+                self._write_widened(name, base, target)
+                has_checksum = False
+                continue
+            if not is_change:
                 job = Job([target], [trained], target.dtype)
             elif stored_name in start and start[stored_name].dtype == trained.dtype:
                 job = Job([target], [start[stored_name]], target.dtype, trained)
             else:
                 job = build_sum_job(stored_name, base, deltas, [target], target.dtype, trained)
             work.jobs.append(job)
-        has_checksum = update.file is not None and not sums.jobs
         checksum = work.run_jobs(has_checksum).total
-        if sums.jobs:
-            sums.run_jobs()
         update.checksum = checksum if has_checksum else None
+
+    def _write_widened(self, name: str, base: Shards, target: TensorView) -> None:
+        """Writes the base's value of each element that still has its rounding, which can be infinite."""
+        start, trained, work = self.compute_start(name, base, ()), self._shards[name].detach().cpu(), Pass()
+        values = start.where(trained == start.to(trained.dtype), trained.float())
+        work.jobs.append(Job([target], [work.view_source(name, values)], target.dtype))
+        work.run_jobs()
 
     def _select_deltas(self, stored_name: str, deltas: Sequence[Shards]) -> Sequence[Shards]:
         """An update has the values of a tensor that is not averaged, rather than their change."""

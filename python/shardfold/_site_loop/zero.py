@@ -13,8 +13,8 @@ from shardfold._sharding import Part, Shards
 from shardfold._tensors import is_instance
 from shardfold.errors import build_argument_error
 
-# For the storage of each flat parameter group of stages 1 and 2, this rank's partition of its master weights.
-_partitions: "WeakKeyDictionary[Any, ref[Any]]" = WeakKeyDictionary()
+# For the storage of each flat group of stages 1 and 2, a parameter with a link to this rank's partition.
+_linked_parameters: "WeakKeyDictionary[Any, ref[Any]]" = WeakKeyDictionary()
 
 
 def is_partitioned(tensor: Any) -> bool:
@@ -29,7 +29,7 @@ def list_module_tensors(module: Any) -> Any:
     """Returns `module.state_dict()`, with the parameters themselves if those lead to partitions."""
     has_parameters = "deepspeed" in sys.modules and is_instance(module, "torch.nn", "Module")
     if has_parameters and any(map(is_managed, module.parameters())):
-        record_partitions(module.parameters(), is_complete=True)
+        record_partitions(module.parameters())
         return module.state_dict(keep_vars=True)
     return module.state_dict()
 
@@ -79,21 +79,28 @@ def find_master(parameter: Any) -> tuple[Any, int] | None:
     return find_flat_master(parameter) if hasattr(parameter, "_hp_mapping") else None
 
 
-def record_partitions(tensors: Iterable[Any], is_complete: bool = False) -> None:
-    """A linked parameter leads to its group's partition. With `is_complete`, a group without one has none."""
-    parameters = [tensor for tensor in tensors if hasattr(tensor, "_hp_mapping")]
-    for parameter in parameters if is_complete else ():
-        _partitions.pop(parameter.untyped_storage(), None)
-    for parameter in parameters:
-        if (fragment := getattr(parameter._hp_mapping, "hp_fragment", None)) is not None:
-            _partitions[parameter.untyped_storage()] = ref(fragment._base)
+def get_fragment(parameter: Any) -> Any:
+    return getattr(getattr(parameter, "_hp_mapping", None), "hp_fragment", None)
+
+
+def record_partitions(tensors: Iterable[Any]) -> None:
+    for tensor in tensors:
+        if get_fragment(tensor) is not None:
+            _linked_parameters[tensor.untyped_storage()] = ref(tensor)
+
+
+def find_partition(parameter: Any) -> Any:
+    """Returns this rank's master weights of the parameter's group, if a recorded parameter leads to them."""
+    record_partitions([parameter])
+    reference = _linked_parameters.get(parameter.untyped_storage())
+    fragment = get_fragment(reference and reference())
+    return None if fragment is None else fragment._base
 
 
 def find_flat_master(parameter: Any) -> tuple[Any, int] | None:
     """Uses the parameter's offset in its group, because `round_robin_gradients` makes the links wrong."""
-    record_partitions([parameter])
     storage, distributed = parameter.untyped_storage(), sys.modules["torch.distributed"]
-    if (reference := _partitions.get(storage)) is None or (partition := reference()) is None:
+    if (partition := find_partition(parameter)) is None:
         return None
     if (
         storage.nbytes()
