@@ -19,5 +19,5 @@ other additions may be proposed and not applied yet. Loopback addresses are exem
 **Cost.** A host changes its domain only after its aggregators are removed.
 
 **Merges.** An independent test of restores, by a model, added one aggregator of a host in each of two logs. After the merge, 6 of 96 slices of a round were on that host alone. From feature version 8 on,
-the lost log's node gets the member's domain. A drain would have counted both copies until its end. The merge also ends drains that leave fewer than two domains, and `status` names such nodes.
+the lost log's node gets the member's domain, and is drained. A drain alone would count both copies until its end, and the new domain alone would separate the node from others of its declared one. The merge also ends drains that leave fewer than two domains, and `status` names such nodes.
 `test_merge_gives_the_aggregators_of_one_host_one_failure_domain` in tests/test_merge_conflicts.py shows it.

@@ -22,6 +22,10 @@ pub(super) struct ConfirmedChanges {
     site_timeout_ms: Option<u64>,
     keep_rounds: Option<u32>,
     max_norm_ratio: Option<Constant>,
+    /// How often the coordinators of any log have started without the disk of some aggregator.
+    pub skip_count: u32,
+    /// Each value of `max_norm_ratio`, and `skip_count` at its time.
+    ratio_changes: Vec<(f32, u32)>,
     evaluation: Option<(RoundId, MetricValue)>,
 }
 
@@ -53,6 +57,7 @@ impl Cluster {
             Command::SetSettings { site_timeout_ms: None, keep_rounds: Some(Some(value)) }
         } else if value % 2 == 0 {
             self.confirmed.max_norm_ratio = Some(Constant(1e6 + value as f32));
+            self.confirmed.ratio_changes.push((1e6 + value as f32, self.confirmed.skip_count));
             Command::ChangeSettings(vec![SettingValue::MaxNormRatio(self.confirmed.max_norm_ratio)])
         } else {
             self.confirmed.site_timeout_ms = Some(self.config.settings.site_timeout_ms + u64::from(value));
@@ -74,9 +79,14 @@ impl Cluster {
             expected.site_timeout_ms.is_none_or(|value| value == actual.site_timeout_ms),
             "site_timeout is reverted"
         );
-        // If nothing orders two changes, the lower limit stays and `status` says so.
+        // Two changes are ordered unless they follow different skips. Then the lower limit may stay, if `status` says so.
+        let last_skip_count = expected.ratio_changes.last().map_or(0, |&(_, count)| count);
+        let is_concurrent = |kept| {
+            expected.ratio_changes.iter().any(|&(value, count)| value == kept && (1..last_skip_count).contains(&count))
+        };
         let is_undecided = self.state.get_undecided_settings().contains("max_norm_ratio");
-        let is_kept = |Constant(last), Constant(kept)| kept == last || is_undecided && kept < last;
+        let is_kept =
+            |Constant(last), Constant(kept)| kept == last || is_undecided && kept < last && is_concurrent(kept);
         assert!(
             expected.max_norm_ratio.is_none_or(|last| actual.max_norm_ratio.is_some_and(|kept| is_kept(last, kept))),
             "max_norm_ratio is reverted"

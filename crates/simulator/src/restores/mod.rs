@@ -174,6 +174,8 @@ impl Cluster {
     }
 
     fn restart_coordinators(&mut self) {
+        let has_empty_disk = !self.holders.is_empty() && self.running.iter().any(|mirror| mirror.stored.is_none());
+        self.confirmed.skip_count += u32::from(has_empty_disk || !self.stopped.is_empty());
         let (is_copy, timeline) = (!self.has_block_snapshots, TimelineId(self.random.random()));
         if let Some(outcome) = recover_state(&mut self.state, &self.running, is_copy, timeline, self.now_ms) {
             self.check_recovered_rounds(outcome);

@@ -252,6 +252,17 @@ fn keep_the_norm_of_the_model_through_a_step_of_large_weights() {
     }
 }
 
+/// An expected failure.
+#[test]
+#[should_panic(expected = "known bug N867")]
+fn keep_the_norm_of_the_model_through_four_steps_of_large_weights() {
+    let mut fixture = create_fixture(3);
+    fixture.publish_norm(8.0);
+    (0..4).for_each(|_| _ = run_adam_round(&mut fixture, [1e6; 3]));
+    fixture.open_round(RoundOptions { base: Some(fixture.state.last_round), ..build_options(None) });
+    assert_eq!(fixture.offer_norm(1, 8.0), Ok(()), "known bug N867");
+}
+
 #[test]
 fn refuse_an_undeclared_delta_while_the_model_grows_under_an_optimizer() {
     let mut fixture = create_fixture(3);

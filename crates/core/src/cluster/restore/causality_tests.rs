@@ -228,6 +228,7 @@ fn merge_gives_one_host_one_failure_domain() {
         for merged in merge_node_changes(commands[..1].to_vec(), commands[1..].to_vec()) {
             let [first, second] = ["b0", "b1"].map(|name| &merged.state.nodes[name].spec.failure_domain);
             assert_eq!((first, merged.state.iterate_node_conflicts().count()), (second, 1));
+            assert_ne!(merged.state.nodes["b0"].is_draining, merged.state.nodes["b1"].is_draining);
         }
     }
 }
@@ -248,4 +249,16 @@ fn merge_keeps_two_failure_domains_active() {
         assert_eq!(merged.state.check_failure_domains(None), Ok(()));
         assert_eq!((merged.state.count_active_aggregators(), merged.state.iterate_node_conflicts().count()), (2, 2));
     }
+}
+
+#[test]
+fn recovery_names_a_machine_whose_name_the_restored_log_has_added_and_removed() {
+    let [mut skipped, mut restored] = build_logs(0);
+    skipped.commit(add_aggregator("b0", "192.0.2.9:1", "rack-1"));
+    skip_aggregator(&mut restored);
+    restored.commit(add_aggregator("b0", "192.0.2.10:1", "rack-2"));
+    restored.commit(Command::RemoveNode { node: "b0".into(), checked_at: None });
+    let lost_log = (skipped.state.build_metadata_head(String::new()), skipped.state.build_configuration());
+    let error = restored.state.check_node_names(&[lost_log]).unwrap_err();
+    assert!(error.message.contains("b0 on a removed machine and at 192.0.2.9:1"), "{error}");
 }

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::setting_changes::Setting;
+use super::timeline::Timelines;
 use crate::cluster::{ClusterState, Configuration, Node};
 use crate::error::{Error, ErrorCode, Result};
 use crate::failure_domain::{are_independent, check_domain_pair};
@@ -29,6 +31,19 @@ impl ClusterState {
                 conflicts.insert(format!("{} at {} and at {}", spec.name, kept.private_address, spec.private_address));
             }
         }
+        // This log has removed its own machine of a name that the other has added since they diverged.
+        for (_, log) in lost_logs.iter().filter(|(_, log)| self.timelines.has_forked_from(&log.timelines)) {
+            let is_added_in =
+                |name, [first, second]: [&Timelines; 2]| first.has_own_change(Setting::Drain(name), second);
+            for (name, node) in log.nodes.iter().filter(|(name, _)| self.revocations.removed_nodes.contains(*name)) {
+                if !node.is_draining
+                    && is_added_in(name, [&log.timelines, &self.timelines])
+                    && is_added_in(name, [&self.timelines, &log.timelines])
+                {
+                    conflicts.insert(format!("{name} on a removed machine and at {}", node.spec.private_address));
+                }
+            }
+        }
         if conflicts.is_empty() {
             return Ok(());
         }
@@ -42,16 +57,21 @@ impl ClusterState {
     }
 
     /// Gives an aggregator of the lost log the failure domain of a member that it conflicts with, so that the copies on
-    /// both count as one and are repaired.
-    pub(super) fn adjust_failure_domain(&mut self, spec: &mut NodeSpec, removed_nodes: &BTreeSet<NodeName>) {
+    /// both count as one and are repaired. It is also drained, because it may share its declared domain with other nodes.
+    pub(super) fn adjust_failure_domain(
+        &mut self,
+        Node { spec, is_draining, .. }: &mut Node,
+        removed_nodes: &BTreeSet<NodeName>,
+    ) {
         let members = self.nodes.values().map(|node| &node.spec).filter(|member| !removed_nodes.contains(&member.name));
         // The domain that its spelling gives it can still differ from that of its host.
         for member in members.clone().chain(members) {
             if let Err(error) = check_domain_pair(member, spec) {
                 spec.failure_domain.clone_from(&member.failure_domain);
+                *is_draining = true;
                 let warning = format!(
-                    "in the merged logs {error}, so {} now has the failure domain {:?}; set that in the inventory and \
-                     run `node add`, or remove the node",
+                    "in the merged logs {error}, so {} now has the failure domain {:?}, and is drained; remove it, or, if \
+                     that domain is right, set it in the inventory and run `node add`",
                     spec.name, spec.failure_domain
                 );
                 self.timelines.node_conflicts.insert(spec.name.clone(), warning);

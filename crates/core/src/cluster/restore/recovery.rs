@@ -471,7 +471,7 @@ impl ClusterState {
                     continue;
                 }
                 None if is_checked && !self.revocations.removed_nodes.contains(&name) => {
-                    self.adjust_failure_domain(&mut node.spec, &removed_nodes)
+                    self.adjust_failure_domain(&mut node, &removed_nodes)
                 }
                 _ => {}
             }
