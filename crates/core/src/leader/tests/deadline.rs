@@ -435,7 +435,7 @@ fn keep_a_site_that_divides_its_uplink_equally_among_unequal_shares() {
     uploads.harness.scripts.iter_mut().zip(shares).for_each(|(script, bytes)| script.progress.share_bytes = bytes);
     uploads.run_for(199, |site, second| match site {
         2 => Activity::Sending(if second <= 140 { 285 } else { 95 }),
-        _ => Activity::Sending(5),
+        _ => Activity::Sending(50),
     });
     assert_eq!((uploads.drops, uploads.remaining_bytes[1]), (Vec::new(), 0));
 }
