@@ -18,13 +18,13 @@ The simulator has no TCP, and tells each aggregator its link's rate. The scripts
 | Equal | 1.04, 1.04; 0; 8-8 | 1.04, 1.04; 0; 8-8 | 1.04, 1.04; 0; 8-8 |
 | Equal, sites are the limit | 2.44, 1.82; 1; 8-8 | 2.45, 1.83; 0; 8-8 | 2.45, 1.83; 0; 8-8 |
 | Equal, uplinks spread by 8 | 2.88, 2.80; 0; 8-8 | 2.88, 2.80; 0; 8-8 | 2.88, 2.80; 0; 8-8 |
-| Equal, each redrawn within 40% every 10 s | 1.16, 1.17; 64; 6-11 | 1.20, 1.23; 30; 8-8 | 1.20, 1.23; 30; 8-8 |
+| Equal, each redrawn within 40% every 10 s | 1.16, 1.17; 64; 6-11 | 1.20, 1.23; 30; 8-8 | 1.21, 1.16; 30; 8-8 |
 | Six start at 20% for 12 s | 1.18, 1.03; 0; 8-8 | 1.18, 1.03; 0; 8-8 | 1.18, 1.03; 0; 8-8 |
 | One restarts after 40 s | 1.15, 1.04; 0; 8-8 | 1.15, 1.04; 0; 8-8 | 1.15, 1.04; 0; 8-8 |
 | The same, with slow sites | 2.48, 1.83; 6; 8-8 | 2.49, 1.80; 5; 8-8 | 2.49, 1.80; 5; 8-8 |
 | One is down for 20 s | 1.16, 1.04; 16; 8-8 | 1.16, 1.04; 16; 8-8 | 1.16, 1.04; 16; 8-8 |
 | Five are down for 20 s | 1.23, 1.03; 82; 8-8 | 1.22, 1.03; 80; 8-8 | 1.22, 1.03; 80; 8-8 |
-| 85% to 115% | 1.12, 1.10; 10; 7-10 | 1.11, 1.10; 31; 8-8 | 1.11, 1.11; 7; 7-10 |
+| 85% to 115% | 1.12, 1.10; 10; 7-10 | 1.11, 1.10; 31; 8-8 | 1.11, 1.10; 8; 7-10 |
 | 70% to 170% | 1.12, 1.09; 15; 5-12 | 1.10, 1.11; 98; 8-8 | 1.10, 1.11; 18; 5-12 |
 | One at 40% | 1.11, 1.11; 5; 3-9 | 1.11, 1.11; 30; 8-8 | 1.11, 1.11; 5; 3-9 |
 | One falls to 20% after 20 s | 1.25, 1.15; 8; 1-9 | 1.15, 1.15; 42; 8-8 | 1.15, 1.15; 21; 1-9 |
@@ -38,7 +38,7 @@ The round with the lost zone took 1.54 times its bound with the old rule and 1.6
 **Choice.** Remembered. The even design is as fast wherever a round is long enough to be relieved, which was a surprise: an owner folds its slices in order, so an early move discards
 little. It loses in short rounds, and it moves five times as many slices between unequal machines, in every round. Such a move costs more with an optimizer's base or with summaries, which these runs lack.
 
-**Where it loses.** Rates that wander by 40% cost 0.04 to 0.06 more than with the old rule, in six rounds whose own spread is 0.1. With few sites and no `max_ingress`, small differences are not used:
+**Where it loses.** Rates that wander by 40% cost up to 0.06 more than with the old rule, in six rounds whose own spread is 0.1. The even design ran before the last attempt below. With few sites and no `max_ingress`, small differences are not used:
 16 sites allow for 27%. A new leader starts from even shares.
 
 | Attempt | Result |
@@ -49,5 +49,15 @@ little. It loses in short rounds, and it moves five times as many slices between
 | Any owner that is a quarter of the round behind is relieved at once | Owners restart without a silent site 2 s apart, so slices moved there and back: 69 s against a limit of 52. The lag must now last 5 s without a silent site |
 | Speeds from a range of the round in which most owners were mostly not saturated | Two identical aggregators got 1.13 and 1.15 while uneven sites were the limit |
 | A speed is void if the slower side has reached the other's rate | No effect in these runs. It stays for a site-limited round with a tail, which a unit test has |
+| The median of only the owners that are still saturated | It fell as the fast ones finished, so a round of 20 s often taught nothing: see below. Finished owners now count with their mean rates |
+
+**Real processes.** `bench --update-size 16MB --no-compression --rounds 3` on an idle machine of 32 cores, three alternating runs, before that last change. Seconds of the three rounds:
+
+| Options | 0.7.0 | New |
+|---|---|---|
+| `--sites 64 --aggregators 4 --max-ingress 15MB/s --slow-aggregator 0.4` | 21.8 to 21.9 in all | 21.8 to 22.1 in all |
+| `--sites 128 --aggregators 8 --max-ingress 12MB/s --aggregator-spread 2` | 16.5, 16.6, 16.7; 22.2, 16.8, 16.5; 22.0, 16.3, 16.3 | 22.1, 18.3, 16.7; 22.0, 19.9, 16.5; 22.0, 16.4, 16.4 |
+
+After the change, three runs of the second on a loaded machine took 18.3, 16.3, 16.4; 22.0, 16.4, 16.5; and 22.0, 16.4, 16.4.
 
 **Not measured.** The runs on 128 separate machines have not been repeated. The allowance for unequal TCP shares is derived from one site's shares of 0 to 59 slices, and assumes that sites are independent.

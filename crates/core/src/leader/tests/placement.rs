@@ -584,3 +584,20 @@ fn keep_no_low_speed_of_an_aggregator_that_reaches_the_median_rate_once_the_othe
         assert_eq!(harness.count_slices()[0], expected_count, "last_speed={last_speed}");
     }
 }
+
+#[test]
+fn measure_the_slow_aggregators_although_the_fast_ones_finish_early() {
+    let mut harness = Harness::new(2, 8, 256);
+    harness.start_round(None);
+    harness.run_scripted(22, |harness, elapsed_ms| {
+        for (index, Script { progress, .. }) in harness.scripts.iter_mut().enumerate() {
+            let rate = 1000.0 * 2f64.powf((index as f64 - 4.0) / 7.0);
+            let busy_ms = elapsed_ms.min((1000.0 * 14_000.0 / rate) as u64);
+            (progress.times.network_ms, progress.times.idle_ms) = (busy_ms, elapsed_ms - busy_ms);
+            (progress.throttled_ms, progress.received_bytes) = (busy_ms, (rate * busy_ms as f64 / 1000.0) as u64);
+            (progress.remaining_bytes, progress.wait_report.is_receiving) = (u64::from(busy_ms == elapsed_ms), true);
+        }
+    });
+    harness.finish_pass(0);
+    assert_eq!(harness.count_slices(), [22, 24, 27, 30, 33, 36, 40, 44]);
+}

@@ -48,9 +48,11 @@ pub(super) fn find_median(values: impl Iterator<Item = f64>, total_count: usize)
 /// All owners' rates between two samples.
 pub(super) struct Interval {
     measurements: Vec<Option<Measurement>>,
+    /// Its rate then includes the end of its work.
+    has_finished: Vec<bool>,
     median_rate: f64,
     median_total_rate: f64,
-    /// The median is that of saturated owners in this interval. Otherwise it includes the mean rates of finished ones.
+    /// Most owners were saturated in this interval.
     pub is_concurrent: bool,
     pub are_most_limited: bool,
     are_most_starved: bool,
@@ -67,14 +69,19 @@ impl Interval {
         let rates = measurements.iter().map(|measured| measured.filter(|it| it.is_saturated).map(|it| it.rate));
         let concurrent_rate = find_median(rates.clone().flatten(), owner_count);
         let all_rates = rates.zip(&end.owners).filter_map(|(rate, owner)| owner.finished_rate.or(rate));
-        let median_rate = concurrent_rate.or_else(|| find_median(all_rates, owner_count)).filter(|&rate| rate > 0.0)?;
+        // Without the finished owners, the median would fall to the rates of the slow ones.
+        let median_rate = find_median(all_rates, owner_count).filter(|&rate| rate > 0.0)?;
         let unfinished = start.owners.iter().filter(|owner| owner.is_working && owner.finished_rate.is_none());
         let is_uncontended =
             concurrent_rate.is_none() && unfinished.count() <= owner_count.div_ceil(LAST_OWNERS_DIVISOR);
         let total_rates = measurements.iter().flatten().filter(|it| it.is_saturated).map(|it| it.total_rate);
+        let total_factor = find_median(total_rates, owner_count)
+            .zip(concurrent_rate.filter(|&rate| rate > 0.0))
+            .map_or(1.0, |(total, rate)| total / rate);
         Some(Self {
             median_rate,
-            median_total_rate: find_median(total_rates, owner_count).unwrap_or(median_rate),
+            median_total_rate: median_rate * total_factor,
+            has_finished: end.owners.iter().map(|owner| owner.finished_rate.is_some()).collect(),
             is_concurrent: concurrent_rate.is_some(),
             are_most_limited: 2 * measurements.iter().flatten().filter(|it| it.is_limited).count() > owner_count,
             are_most_starved: (start.are_most_starved || end.are_most_starved) && !is_uncontended,
@@ -84,7 +91,8 @@ impl Interval {
     }
 
     fn compare_owner(&self, index: usize) -> Option<Ratio> {
-        let Measurement { rate, total_rate, busy_ms, is_saturated, is_limited } = (*self.measurements.get(index)?)?;
+        let Measurement { rate, total_rate, busy_ms, is_saturated, is_limited } =
+            self.measurements.get(index)?.filter(|_| !self.has_finished[index])?;
         // The last owners have the uplinks to themselves.
         let max_ratio = if self.is_concurrent { f64::INFINITY } else { 1.0 };
         let [site_ratio, value] =
