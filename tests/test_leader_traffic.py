@@ -10,8 +10,9 @@ import msgpack
 import numpy as np
 from safetensors.numpy import save_file
 
-from tests.support.command import wait_until
+from tests.support.command import BINARY, wait_until
 from tests.support.connections import create_tls_context, get_node_address, open_connection
+from tests.support.releases import get_release_binary
 from tests.support.resources import get_resident_bytes
 from tests.support.workload import Workload
 
@@ -47,8 +48,8 @@ def count_received_bytes(pid, port):
 class SiteConnection:
     """Sends requests to the leader as a client of any release would."""
 
-    def __init__(self, cluster, stack):
-        address = get_node_address(cluster, cluster.list_nodes("coordinator")[0])
+    def __init__(self, cluster, stack, node="coordinator-0"):
+        address = get_node_address(cluster, node)
         context = create_tls_context(cluster.get_profile(1))
         self.socket = stack.enter_context(open_connection(address, context))
         self.stream = stack.enter_context(self.socket.makefile("rb"))
@@ -139,3 +140,31 @@ def test_download_finishes_after_a_pause_that_outlasts_its_invitation(start_clus
     fetch.send_signal(signal.SIGCONT)
     fetch.wait_for_exit().expect_success()
     assert np.load(tmp_path / "result.npy").tobytes() == workload.vectors[1].tobytes()
+
+
+def test_follower_tells_a_reader_that_its_earlier_leader_knows_no_renewal(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, binary=get_release_binary("0.7.0"))
+    leader = cluster.get_leader()
+    follower = next(node for node in cluster.list_nodes("coordinator") if node != leader)
+    cluster.kill_nodes(follower)
+    cluster.binary = BINARY
+    cluster.start_nodes(follower)
+    name = {"round": 1, "kind": "Final", "prefix": [0] * 32}
+    renewal = {"RenewDownload": {"name": name, "reader": 1, "known_hash": 0, "is_urgent": False}}
+    with contextlib.ExitStack() as stack:
+        connection = SiteConnection(cluster, stack, follower)
+        response, _ = connection.call_leader({"Relay": {"leader": leader, "request": renewal}})
+    assert "feature version 8" in response["Error"]["message"]
+
+
+def test_renewal_without_read_access_reports_the_deletion_of_its_round(start_cluster, workload):
+    cluster = start_cluster(workload.model_path, workload.sites, coordinators=1)
+    for site in (2, 3):
+        cluster.run_round({site: workload.paths[site]})
+    cluster.run_command("settings", "set", read_access="contributors").expect_success()
+    name = {"round": 1, "kind": "Final", "prefix": [0] * 32}
+    renewal = {"RenewDownload": {"name": name, "reader": 1, "known_hash": 0, "is_urgent": False}}
+    with contextlib.ExitStack() as stack:
+        assert "read_access" in SiteConnection(cluster, stack).call_leader(renewal)[0]["Error"]["message"]
+        cluster.run_command("round", "delete", 1).expect_success()
+        assert "is deleted" in SiteConnection(cluster, stack).call_leader(renewal)[0]["Error"]["message"]

@@ -15,10 +15,11 @@ and all were sent at once.
 - `service/pacing.rs` gives large responses turns on the link, shares a tensor list's frame, and limits refreshes to 4 MB/s. A waiting client of any release
   gets `PollTime` as a keepalive.
 
-| Considered, and not built | Why |
+| Rejected | Why |
 |---|---|
 | A fixed rate for all large responses | It is above a slow link, or wastes a fast one |
 | A bound on the bytes in flight alone | Losses follow the number of flows, and a bound that suits 250 ms admits hundreds on a short path |
+| A fixed count of flows | It was built first, and [slow sites held all turns](N941-N945-finds-in-pacing-and-placement.md) |
 | Renewals that never carry locations | A reader would not learn of third copies, or of holders that report to a new leader late |
 
 | One run each, on loopback | 0.7.0 | Fixed |

@@ -207,7 +207,9 @@ impl Client {
     pub(crate) async fn request_result(&self, selector: RoundSelector, version: ResultVersion) -> Result<RoundResult> {
         let reader = rand::random();
         let download = self.get_download(selector, version, reader).await?;
-        let model = self.select_model(download.name.round).get_model().await?;
+        // A large tensor list waits for its turn at the leader.
+        let model =
+            self.renew_pin_during(&download, reader, self.select_model(download.name.round).get_model()).await?;
         let result = RoundResult::new(download, reader, model, true);
         let Download { layout_id, ref slices, .. } = result.download;
         let slice_count = result.model.vector.slice_count + result.model.count_frozen_slices();
@@ -417,13 +419,15 @@ impl Client {
 
     /// Keeps `result` from deletion during `work`. A transfer does that itself.
     pub(crate) async fn run_pinned<T>(&self, result: &RoundResult, work: impl Future<Output = T>) -> T {
+        self.renew_pin_during(&result.download, result.reader, work).await
+    }
+
+    async fn renew_pin_during<T>(&self, download: &Download, reader: ReaderId, work: impl Future<Output = T>) -> T {
         let renewing = async {
-            let mut known_hash = Locations::from(&result.download).compute_hash();
+            let mut known_hash = Locations::from(download).compute_hash();
             loop {
                 tokio::time::sleep(PIN_RENEWAL_INTERVAL).await;
-                if let Ok(Some(locations)) =
-                    self.renew_download(&result.download, result.reader, known_hash, false).await
-                {
+                if let Ok(Some(locations)) = self.renew_download(download, reader, known_hash, false).await {
                     known_hash = locations.compute_hash();
                 }
             }

@@ -31,7 +31,7 @@ use restore_check::{RestoreCheck, propose_command_as};
 use rustix::process::{Resource, getrlimit};
 pub use server::serve_connections;
 use shardfold_core::cluster::Command;
-use shardfold_core::error::Result;
+use shardfold_core::error::{Error, ErrorCode, Result};
 use shardfold_core::feature_version::FeatureVersion;
 use shardfold_core::identity::Identity;
 use shardfold_core::ids::NodeName;
@@ -373,6 +373,13 @@ impl Service {
         relay_client: &mut Option<Box<PeerClient>>,
     ) -> Response {
         let (raft_node, relayed) = (self.get_raft_node(), Box::new(request.clone()));
+        // An earlier leader refuses the whole relayed frame, so the client would not learn that it must use `GetDownload`.
+        if matches!(request, Request::RenewDownload { .. })
+            && raft_node.storage.machine.read_state().get_feature_version() < FeatureVersion::V8
+        {
+            let message = "a relayed RenewDownload needs feature version 8";
+            return Response::Error(Error::new(ErrorCode::UpgradeRequired, message));
+        }
         let response = match identity.cloned() {
             Some(Identity::Aggregator(aggregator)) => {
                 raft_node.relay_request(relay_client, leader, PeerRequest::Relay { aggregator, request: relayed }).await

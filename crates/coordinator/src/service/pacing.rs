@@ -1,7 +1,10 @@
 //! Bounds what the sites' large responses (manifests, locations and tensor lists) take of a coordinator's memory and link.
 //!
 //! Thousands of simultaneous TCP flows overflow the link's queue whatever their windows are, and the losses delay Raft and
-//! the aggregators' reports. A few flows fill the link with little loss, so responses take turns.
+//! the aggregators' reports. So responses take turns, with only as many flows as fill the link.
+
+mod flow_limit;
+mod turns;
 
 use std::collections::HashMap;
 use std::io;
@@ -11,25 +14,20 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardfold_core::ids::RoundId;
 use shardfold_core::protocol::control::{LONG_POLL_MS, READER_PIN_MS, ReaderId, Request, Response};
-use shardfold_transport::{FrameWriter, encode_frame, read_round_trip, read_tcp_info};
+use shardfold_transport::{FrameWriter, encode_frame};
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::turns::Turns;
 use super::server::RESPONSE_TIMEOUT;
 
 /// A response of at most this size fits in TCP's initial window, and is sent at once.
 const MAX_UNPACED_BYTES: usize = 16 << 10;
 /// The most bytes of manifests that are built and wait for the link.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
-/// This many responses are sent at once on round trips of up to `SHORT_ROUND_TRIP`. A flow's lowest rate is inversely
-/// proportional to its round trip, so proportionally more are sent on longer ones.
-const SHORT_PATH_FLOW_COUNT: u32 = 8;
-const SHORT_ROUND_TRIP: Duration = Duration::from_millis(10);
-const PERMITS_PER_SHORT_PATH: u32 = 32;
-/// A site that takes longer than this for a response is limited by its own link, and the next response starts.
-const MAX_TURN_DURATION: Duration = Duration::from_secs(2);
-const ACKNOWLEDGMENT_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A manifest counts toward those for this long into its turn, so that slow sites cannot take them all.
+const MAX_COUNTED_DURATION: Duration = Duration::from_secs(2);
 /// The bytes per second of all responses that only refresh what a reader has.
 const REFRESH_RATE: f64 = 4e6;
 const REFRESH_BURST_DURATION: Duration = Duration::from_millis(250);
@@ -67,7 +65,7 @@ impl ServedReaders {
 
 pub struct ResponsePacer {
     queued_bytes: Semaphore,
-    link_permits: Semaphore,
+    turns: Turns,
     /// When the refreshes so far will have passed at `REFRESH_RATE`. Waiting for the lock keeps their order.
     refreshed_at: tokio::sync::Mutex<Instant>,
     served_readers: Mutex<ServedReaders>,
@@ -79,7 +77,7 @@ impl Default for ResponsePacer {
     fn default() -> Self {
         Self {
             queued_bytes: Semaphore::new(MAX_QUEUED_BYTES),
-            link_permits: Semaphore::new((SHORT_PATH_FLOW_COUNT * PERMITS_PER_SHORT_PATH) as usize),
+            turns: Turns::default(),
             refreshed_at: Instant::now().into(),
             served_readers: Mutex::default(),
             model_frames: Mutex::default(),
@@ -104,10 +102,6 @@ async fn wait_with_keepalive<T>(
         output = waiting => Ok(output),
         result = send_keepalives => result,
     }
-}
-
-async fn acquire_permits(semaphore: &Semaphore, count: u32) -> SemaphorePermit<'_> {
-    semaphore.acquire_many(count).await.expect("the semaphore is never closed")
 }
 
 impl ResponsePacer {
@@ -150,7 +144,9 @@ impl ResponsePacer {
             Ok(permit) => permit,
             Err(_) => {
                 response = None;
-                wait_with_keepalive(writer, poll_ms, acquire_permits(&self.queued_bytes, queued_count)).await?
+                wait_with_keepalive(writer, poll_ms, self.queued_bytes.acquire_many(queued_count))
+                    .await?
+                    .map_err(io::Error::other)?
             }
         };
         let response = match response {
@@ -164,8 +160,6 @@ impl ResponsePacer {
         Ok(())
     }
 
-    /// A turn lasts until the site has acknowledged `frame`, or has stopped reading. `queue_permit` ends with it, so that no
-    /// site can hold it for long.
     async fn send_in_turn(
         &self,
         (writer, socket): (&mut FrameWriter, &TcpStream),
@@ -177,19 +171,15 @@ impl ResponsePacer {
             drop(queue_permit);
             return timeout(RESPONSE_TIMEOUT, writer.send_frame(frame)).await?;
         }
-        let round_trip = read_round_trip(socket)?.max(SHORT_ROUND_TRIP);
-        let permit_count = (f64::from(PERMITS_PER_SHORT_PATH) * SHORT_ROUND_TRIP.div_duration_f64(round_trip)).ceil();
-        let waiting = acquire_permits(&self.link_permits, permit_count as u32);
-        let permits = (queue_permit, wait_with_keepalive(writer, poll_ms, waiting).await?);
+        let turn = wait_with_keepalive(writer, poll_ms, self.turns.wait_for_turn(socket)).await??;
         let hold_turn = async move {
-            let deadline = Instant::now() + MAX_TURN_DURATION;
-            sleep(ACKNOWLEDGMENT_POLL_INTERVAL).await;
-            // The peer may delay the acknowledgment of one segment.
-            while read_tcp_info(socket)?.tcpi_unacked > 1 && Instant::now() < deadline {
-                sleep(ACKNOWLEDGMENT_POLL_INTERVAL).await;
+            let mut running = std::pin::pin!(turn.run_until_acknowledged());
+            let result = timeout(MAX_COUNTED_DURATION, &mut running).await;
+            drop(queue_permit);
+            match result {
+                Ok(result) => result,
+                Err(_) => running.await,
             }
-            drop(permits);
-            Ok(())
         };
         let sending = async { timeout(RESPONSE_TIMEOUT, writer.send_frame(frame)).await? };
         tokio::try_join!(sending, hold_turn).map(drop)

@@ -92,6 +92,10 @@ impl Leader {
         known_hash: u64,
         may_wait: bool,
     ) -> Result<NextAction> {
+        // A reader goes on after `NotInvited`, so it must learn of the deletion first.
+        if self.check_reader(state, identity, name.round, reader).is_err() && state.load_round(name.round)?.is_deleted {
+            return Err(Error::new(ErrorCode::Expired, format!("round {} is deleted", name.round)));
+        }
         let version = ResultVersion::from_name(name);
         self.serve_manifest(state, identity, (name.round, Some(version)), reader, may_wait, |_, manifest| {
             manifest.download.check_name(name)?;

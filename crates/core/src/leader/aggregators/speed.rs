@@ -47,6 +47,14 @@ struct Counters {
     limited_ms: u64,
 }
 
+impl Counters {
+    /// In bytes per second, with copies.
+    fn compute_mean_rate(&self) -> Option<f64> {
+        (self.byte_count > 0 && self.busy_ms > 0)
+            .then(|| 1000.0 * (self.byte_count + self.copied_bytes) as f64 / self.busy_ms as f64)
+    }
+}
+
 #[derive(Default)]
 pub(in crate::leader) struct SpeedMeter {
     totals: Counters,
@@ -186,8 +194,10 @@ impl Aggregators {
                 PeakRatios::new(&samples, &whole_round),
             ))
         });
+        let mean_rates = self.iterate_entries().filter_map(|(_, entry)| entry.speed_meter.totals.compute_mean_rate());
+        let median_rate = find_median(mean_rates, 0);
         for (index, aggregator) in self.iterate_entries_mut() {
-            let Counters { busy_ms, limited_ms, .. } = std::mem::take(&mut aggregator.speed_meter).totals;
+            let totals = std::mem::take(&mut aggregator.speed_meter).totals;
             // One that has lost all its slices early has only the speed for which it lost them.
             let is_emptied = aggregator.slices.is_empty() && aggregator.speed < aggregator.opening_speed;
             let get_speed = |(comparison, peaks): &(Comparison, PeakRatios)| match comparison
@@ -198,9 +208,14 @@ impl Aggregators {
             };
             // A restarted owner has other work than the rest.
             let measured = comparison.as_ref().and_then(get_speed).filter(|_| !aggregator.has_restarted());
-            let is_kept = !has_several_senders || 2 * limited_ms > busy_ms;
-            let speed =
-                measured.unwrap_or(if is_kept { aggregator.opening_speed } else { aggregator.opening_speed.sqrt() });
+            let previous = aggregator.opening_speed;
+            // A round that is too short for a comparison can only bring a speed nearer to 1.
+            let limited_rate = totals.compute_mean_rate().filter(|_| 2 * totals.limited_ms > totals.busy_ms);
+            let speed = measured.unwrap_or(match limited_rate.zip(median_rate) {
+                _ if !has_several_senders => previous,
+                Some((rate, median_rate)) => (rate / median_rate).clamp(previous.min(1.0), previous.max(1.0)),
+                None => previous.sqrt(),
+            });
             aggregator.speed = aggregator.round_speed(speed).max(MIN_OPENING_SPEED);
             aggregator.opening_speed = aggregator.speed;
         }

@@ -601,3 +601,39 @@ fn measure_the_slow_aggregators_although_the_fast_ones_finish_early() {
     harness.finish_pass(0);
     assert_eq!(harness.count_slices(), [22, 24, 27, 30, 33, 36, 40, 44]);
 }
+
+#[test]
+fn forget_a_low_speed_once_a_short_round_at_max_ingress_shows_the_median_rate() {
+    for (later_speed, expected_count) in [(0.25, 2), (1.0, 8)] {
+        let mut harness = start_timed_round([0.25, 1.0, 1.0, 1.0]);
+        advance_timed_round(&mut harness, 15);
+        harness.finish_pass(0);
+        assert_eq!(harness.count_slices()[0], 2);
+        harness.scripts[0].mean_rate = later_speed * harness.scripts[1].mean_rate;
+        harness.scripts.iter_mut().for_each(|script| script.progress = RoundProgress::default());
+        harness.start_round(None);
+        advance_timed_round(&mut harness, 2);
+        harness.finish_pass(0);
+        assert_eq!(harness.count_slices()[0], expected_count, "later_speed={later_speed}");
+    }
+}
+
+#[test]
+fn relieve_two_slow_owners_of_one_sender_once_the_others_have_finished() {
+    let mut harness = Harness::new(1, 8, 64);
+    harness.start_round(None);
+    let share_bytes = get_share_bytes(&harness.fixture.state) as u64 / 4;
+    harness.run_scripted(12, |harness, elapsed_ms| {
+        for (index, Script { progress, .. }) in harness.scripts.iter_mut().enumerate() {
+            let duration_ms = if index < 2 { 500_000 } else { 1000 };
+            let busy_ms = elapsed_ms.min(duration_ms);
+            (progress.times.site_ms, progress.times.idle_ms) = (busy_ms, elapsed_ms - busy_ms);
+            (progress.share_bytes, progress.received_bytes) = (share_bytes, share_bytes * busy_ms / duration_ms);
+            progress.remaining_bytes = share_bytes - progress.received_bytes;
+            progress.wait_report.is_receiving = true;
+            let owned = (0..64).filter(|&slice| harness.fixture.state.shards[slice as usize].owner == get_name(index));
+            progress.slices = owned.map(|slice| (SliceIndex(slice), busy_ms as f32 / duration_ms as f32)).collect();
+        }
+    });
+    assert_eq!(harness.count_slices()[..2], [0, 0]);
+}

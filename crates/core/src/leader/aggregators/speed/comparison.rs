@@ -3,7 +3,7 @@
 //! A rate also follows the sites, their TCP connections, the scheduler and shared processors. So an aggregator has another
 //! speed than 1 only if it differs from the median one in every part of a window, by more than those can explain.
 
-use super::{Counters, NOISE_FRACTION, OwnerSample, Sample};
+use super::{Counters, NOISE_FRACTION, OwnerSample, Sample, UPLINK_NOISE};
 use crate::leader::aggregators::AggregatorIndex;
 
 /// Once at most one in this many owners has work left, those no longer compete for the uplinks.
@@ -72,6 +72,7 @@ impl Interval {
         // Without the finished owners, the median would fall to the rates of the slow ones.
         let median_rate = find_median(all_rates, owner_count).filter(|&rate| rate > 0.0)?;
         let unfinished = start.owners.iter().filter(|owner| owner.is_working && owner.finished_rate.is_none());
+        let are_most_finished = concurrent_rate.is_none() && 2 * unfinished.clone().count() <= owner_count;
         let is_uncontended =
             concurrent_rate.is_none() && unfinished.count() <= owner_count.div_ceil(LAST_OWNERS_DIVISOR);
         let total_rates = measurements.iter().flatten().filter(|it| it.is_saturated).map(|it| it.total_rate);
@@ -85,7 +86,12 @@ impl Interval {
             is_concurrent: concurrent_rate.is_some(),
             are_most_limited: 2 * measurements.iter().flatten().filter(|it| it.is_limited).count() > owner_count,
             are_most_starved: (start.are_most_starved || end.are_most_starved) && !is_uncontended,
-            uplink_noise: if is_uncontended { NOISE_FRACTION } else { start.compute_uplink_noise() },
+            uplink_noise: match () {
+                () if is_uncontended => NOISE_FRACTION,
+                // The finished owners have left the others at least twice their share of each uplink.
+                () if are_most_finished => start.compute_uplink_noise().min(UPLINK_NOISE),
+                () => start.compute_uplink_noise(),
+            },
             measurements,
         })
     }
