@@ -159,8 +159,8 @@ def test_follower_tells_a_reader_that_its_earlier_leader_knows_no_renewal(start_
 
 def test_renewal_without_read_access_reports_the_deletion_of_its_round(start_cluster, workload):
     cluster = start_cluster(workload.model_path, workload.sites, coordinators=1)
-    for site in (2, 3):
-        cluster.run_round({site: workload.paths[site]})
+    for sites in ([2, 3], [3, 4]):
+        cluster.run_round({site: workload.paths[site] for site in sites})
     cluster.run_command("settings", "set", read_access="contributors").expect_success()
     name = {"round": 1, "kind": "Final", "prefix": [0] * 32}
     renewal = {"RenewDownload": {"name": name, "reader": 1, "known_hash": 0, "is_urgent": False}}
