@@ -78,6 +78,15 @@ def test_derived_tokenizer_file_is_not_kept_beside_another_tokenizer(cluster, di
     cluster.run_command("fetch", directory, site=1).expect_success()
 
 
+@pytest.mark.parametrize("fetch_count", [0, 1])
+def test_overwrite_keeps_no_part_of_the_tokenizer_of_the_site(cluster, tmp_path, fetch_count):
+    directory = write_files(tmp_path / "own", {"tokenizer.json": b"own", "chat_template.jinja": b"own"})
+    for _ in range(fetch_count):
+        cluster.run_command("fetch", directory, site=1).expect_success()
+    refused = cluster.run_command("fetch", directory, site=1, files="overwrite")
+    refused.expect_error(EXIT_USAGE, "chat_template.jinja")
+
+
 def test_publish_keeps_no_tokenizer_that_has_other_parts_unasked(cluster, paths, tmp_path):
     plain_files = {"tokenizer_config.json": b"{}"}
     sources = [

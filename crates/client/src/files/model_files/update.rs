@@ -247,14 +247,13 @@ impl FileUpdate {
         let files: Vec<_> = self.iterate_files().filter(|file| is_tokenizer_file(&file.name)).collect();
         let recorded: FileRecord =
             directory.iterate_recorded().filter(|(name, _)| is_tokenizer_file(name)).cloned().collect();
-        if recorded.is_empty() {
-            let is_overwritten = |file: &&ModelFile| match directory.inspect_file(&file.name) {
-                LocalFile::Absent => false,
-                local => self.should_write(file, local),
-            };
-            return files.iter().any(is_overwritten);
-        }
-        !files.is_empty() && recorded != files.iter().map(|file| (file.name.clone(), file.digest)).collect()
+        // A file that the site has saved again since a fetch wrote it is of the model's tokenizer.
+        let is_overwritten = |file: &&ModelFile| match directory.inspect_file(&file.name) {
+            LocalFile::Absent => false,
+            local => self.should_write(file, local) && directory.fetched.iter().all(|(name, _)| *name != file.name),
+        };
+        let published: FileRecord = files.iter().map(|file| (file.name.clone(), file.digest)).collect();
+        files.iter().any(is_overwritten) || !recorded.is_empty() && !published.is_empty() && recorded != published
     }
 
     /// Fails if `path` would keep a file that does not belong to the model, whose tensors are `layout`.
