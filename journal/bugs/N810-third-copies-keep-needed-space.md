@@ -10,6 +10,9 @@ Only the last holder in a fixed order could delete its copy, and after a replace
 **Fix.** A waiting round or repair sets the free space that each disk must have, and the disk that lacks it deletes its own copy. The replacement's case holds 90 rounds with
 either copy count. [The design](../disk-space-on-demand.md) has the details.
 
+**What remained.** Its test once stalled in CI. Third copies had taken the space of an ordered repair, which kept its destination and so demanded nothing. A repair now gives up a
+destination that lacks its space (`demand_the_space_of_a_repair_again_that_its_destination_has_lost_since_the_order`).
+
 **Cost.** A new leader may log one empty `ExpireRounds` before its first deletion.
 
 **Tests.** `test_third_copies_of_large_rounds_give_their_space_to_repairs`, `test_third_copies_give_their_space_to_a_publish_of_many_more_slices`,

@@ -321,7 +321,13 @@ impl Planner<'_> {
         if aggregators.is_replicated(key, digest) || self.transfers.contains_key(&key) {
             return;
         }
-        let mut transfer = self.resume_transfer(key, |destination| self.can_receive(destination, key, digest));
+        let file_bytes = source.byte_count + SUM_FILE_OVERHEAD_BYTES;
+        // Another copy may have taken the space since the order. The repair must then demand it again.
+        let has_lost_space = |index: AggregatorIndex| {
+            matches!(purpose, Purpose::Repair { .. })
+                && aggregators[index].resources.as_ref().is_some_and(|it| it.disk_available_bytes < file_bytes)
+        };
+        let mut transfer = self.resume_transfer(key, |it| self.can_receive(it, key, digest) && !has_lost_space(it));
         let is_overdue = self.now - transfer.progressed_at >= PARTITION_TIMEOUT_MS << transfer.timeout_count;
         transfer.timeout_count += usize::from(is_overdue);
         if self.is_stalled(&transfer) {
@@ -337,7 +343,6 @@ impl Planner<'_> {
         // The timeouts grow, so a destination that cannot dial the sources, or hardly runs, gets a second one at once.
         let needs_detour = transfer.destinations.iter().all(|&index| is_cut_off(index));
         if is_overdue || needs_detour {
-            let file_bytes = source.byte_count + SUM_FILE_OVERHEAD_BYTES;
             let is_eligible = |index| self.can_receive(index, key, digest) && !transfer.destinations.contains(&index);
             let choose_destination = |has_space: &dyn Fn(AggregatorIndex) -> bool| {
                 let is_candidate =

@@ -97,6 +97,25 @@ fn refuse_a_step_whose_cold_base_has_left_its_recorded_holders_and_fits_nowhere_
 }
 
 #[test]
+fn demand_the_space_of_a_repair_again_that_its_destination_has_lost_since_the_order() {
+    let mut cluster = Cluster::with_equal_slices(8);
+    cluster.commit_round();
+    cluster.run_for(2000);
+    // Slice 0 keeps one copy, and the others keep their third ones.
+    let holders = cluster.list_copysets(1).remove(0);
+    for &index in holders.iter().skip(1) {
+        cluster.harness.scripts[index].sums.pop_first();
+    }
+    cluster.harness.run_for(400);
+    assert!((0..8).any(|index| !cluster.harness.get_assignment(index).copies.is_empty()));
+    cluster.harness.scripts.iter_mut().for_each(|script| script.resources.disk_available_bytes = 0);
+    cluster.harness.run_for(1000);
+    assert!((0..8).all(|index| cluster.harness.get_assignment(index).copies.is_empty()));
+    let leader = &cluster.harness.leader;
+    assert!(leader.replication.third_copies.reserve.repair_demand.get_value(leader.clock.get_now()).is_some());
+}
+
+#[test]
 fn open_a_round_exactly_if_it_fits_beside_two_copies_of_the_kept_rounds() {
     for seed in 0..60 {
         let mut random = StdRng::seed_from_u64(seed);
