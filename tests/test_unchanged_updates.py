@@ -161,13 +161,11 @@ def test_update_is_not_offered_while_its_comparison_cannot_be_downloaded(publish
     expect_unchanged(cluster.submit_update(1, path, round_number), "round 1")
 
 
-def test_deleted_commit_with_another_counter_is_refused(publish_model, save_model):
+def test_deleted_commit_does_not_refuse_an_update_that_differs_beside_a_counter(publish_model, save_model):
     cluster = publish_model(build_model(0))
     submit_alone(cluster, save_model(build_model(1))).expect_success()
     cluster.run_command("round", "delete", 1).expect_success()
-    expect_unchanged(
-        submit_alone(cluster, save_model({**build_model(0), "d_step_count": np.array(8)})), "round 1"
-    )
+    submit_alone(cluster, save_model({**build_model(0), "e_bias": build_model(2)["e_bias"]})).expect_success()
 
 
 def test_unreachable_earlier_commit_does_not_block_a_trained_update(start_cluster, save_model, tmp_path):

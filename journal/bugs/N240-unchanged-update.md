@@ -15,7 +15,8 @@ and downloads the slices that no digest decides.
 A published model's offer outlasts its deletion, but sites may not read it, and it covers the counters.
 
 **A failed download.** Release 0.7.0 offered the update if the slices that no digest decides could not be downloaded, or if the earlier commits could not be listed. Now `submit` outlasts an outage
-of the coordinators, and exits 5 without an offer in one of the holders. If the result is deleted or withheld, equal slices suffice for a refusal. Without any it offers: a refusal would then exclude a sound site for good.
+of the coordinators, and exits 5 without an offer in one of the holders. If the result is deleted or withheld, it refuses only if some slices are equal and none differs, even in a counter. Any other refusal could exclude a sound site for good,
+as a second test showed for a site that trains only the tensors beside its counters.
 An independent test of this fix, by a model, found two faults in its first form (N961): an unreachable earlier commit blocked trained updates, and a warning for the deleted one was never printed.
 The cost is that a site without digests cannot offer while both holders of such a slice of its base are down, unless it passes `--allow-unchanged`.
 The test is `test_update_is_not_offered_while_its_comparison_cannot_be_downloaded`.

@@ -24,6 +24,16 @@ def test_commit_before_the_six_known_rounds_is_refused(publish_model, save_model
         assert result.last_line.get("error") == "unchanged_update"
 
 
+@known_bug("N240", "a changed counter hides that an update equals a deleted commit")
+def test_deleted_commit_with_another_counter_is_refused(publish_model, save_model):  # noqa: F811
+    cluster = publish_model(build_model(0))
+    submit_alone(cluster, save_model(build_model(1))).expect_success()
+    cluster.run_command("round", "delete", 1).expect_success()
+    result = submit_alone(cluster, save_model({**build_model(0), "d_step_count": np.array(8)}))
+    with check_promise():
+        assert result.last_line.get("error") == "unchanged_update"
+
+
 @known_bug("N241", "a copied tensor is compared only with the first 16 MiB of the base")
 def test_differenced_tensor_that_starts_with_many_zeros_is_refused(publish_model, save_model):  # noqa: F811
     table = np.zeros(1 << 20, np.int64)

@@ -32,6 +32,8 @@ struct Candidate {
     /// The slices with averaged lanes that this process checks, until they are found equal.
     undecided_slices: BTreeSet<SliceIndex>,
     has_equal_slice: bool,
+    /// A slice with copied lanes differs, in those or in trained ones.
+    has_different_slice: bool,
 }
 
 pub(crate) struct BaseComparison {
@@ -70,8 +72,12 @@ impl Candidate {
             version: result.version,
             expected_digests,
             undecided_slices: slices.clone(),
-            has_equal_slice: false,
+            ..Self::default()
         }
+    }
+
+    fn is_equal_without_download(&self) -> bool {
+        self.has_equal_slice && !self.has_different_slice
     }
 
     fn find_digest(&self, slice: SliceIndex, kind: HashKind) -> Option<(Digest, bool)> {
@@ -127,6 +133,7 @@ impl BaseComparison {
             if actual == expected {
                 candidate.has_equal_slice |= candidate.undecided_slices.remove(&slice);
             }
+            candidate.has_different_slice |= actual != expected;
             actual == expected || !is_conclusive
         });
     }
@@ -207,7 +214,7 @@ impl Client {
         let round = candidate.round;
         match self.compare_undecided_slices(&mut candidate, source).await {
             Err(error) if error.code.is_transient() && (is_base || candidate.has_equal_slice) => {}
-            outcome => return Ok(outcome.unwrap_or(candidate.has_equal_slice)),
+            outcome => return Ok(outcome.unwrap_or(candidate.is_equal_without_download())),
         }
         // Like the offer, this outlasts an outage of the coordinators. That of the holders ends the submit.
         self.control.call(&Request::GetRound { round }, self.get_outage_timeout()).await?;
@@ -219,7 +226,7 @@ impl Client {
                 );
                 Err(Error::new(error.code, message))
             }
-            outcome => Ok(outcome.unwrap_or(candidate.has_equal_slice)),
+            outcome => Ok(outcome.unwrap_or(candidate.is_equal_without_download())),
         }
     }
 
