@@ -203,11 +203,12 @@ def test_residual_above_the_ratio_excludes_the_site_once(cluster, operator, base
         return loop.load_result()
 
     with open_loop(cluster) as loop:
-        first = run_round(base, 50 * build_values(1))
+        # Of two norms, the previous round's median decides which is the outlier.
+        first = run_round(run_round(base, 1), 50 * build_values(1))
         operator.set_max_norm_ratio(3)
         request.addfinalizer(lambda: operator.set_max_norm_ratio(100))
         third = run_round(run_round(first, 1), 1)
-    assert [receipt["round"] for receipt in loop.receipts] == [first, third]
+    assert [receipt["round"] for receipt in loop.receipts] == [first - 1, first, third]
 
 
 def test_search_for_the_residual_looks_up_missed_rounds_at_once(cluster, operator, base):
