@@ -28,7 +28,8 @@ that domain receives a slice that it lacks, and another holder then deletes its 
 Moves that deliver nothing for 15 s are set aside for 30 s. A manifest's holders may no longer have its slices, so an opening that depends on who holds a cold base lists it first,
 and `verify` asks for the holders again before it repeats a slice. An independent review, by a model, found these three gaps.
 
-With `--copies 3` the same rules level the disks ahead of need: a disk with space gets third copies, and full ones delete theirs.
+Ahead of need, only the copies of the fixed order are deleted. At first any disk below its reserve deleted its own. The disk that reported first after a commit then gave up most, and the
+others kept 156 files instead of 144, so that a failover no longer fitted (`test_repairs_leave_space_for_the_slices_of_a_lost_aggregator`, once in CI).
 
 ## Whether it will fit
 

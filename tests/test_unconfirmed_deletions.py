@@ -124,7 +124,7 @@ def test_slices_leave_an_aggregator_whose_space_waits_for_its_head(start_cluster
     """The syncs are too short to count as hung, so a fold that waited for the space would have no timeout."""
     workload = Workload(tmp_path / "updates", [1, 2], element_count=1_500_003)
     options = {"coordinators": 1, "aggregators": 3, "slices": 3, "keep_rounds": 1}
-    # With third copies, the small disk would delete its own copies and not fill up.
+    # With third copies, the small disk could delete its own copies and not fill up.
     cluster = start_cluster(workload.model_path, workload.sites, copies=2, **options)
     directory = cluster.get_data_directory("aggregator-0")
     # Beside two rounds, this disk holds the replica of a third or its own slice, and not both.

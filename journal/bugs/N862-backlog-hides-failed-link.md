@@ -9,6 +9,6 @@
 **Fix.** No repair or third copy starts while no site's payload has arrived for 3 s and the live round has transfers, or at an aggregator that then waits for a silent site. Running ones finish.
 In single runs, the round took 3 s and the drop 25 s. Not counting the copies as congestion was rejected: they do share the link, and could get a healthy site dropped.
 
-**Cost.** Repairs pause for up to a site timeout when a site freezes, and while the live round's last copies run.
+**Cost.** Repairs pause for up to 30 s when a site freezes, and while the live round's last copies run.
 
 **Tests.** `start_no_third_copy_while_the_live_round_waits_for_its_own_copy_or_a_silent_site`.

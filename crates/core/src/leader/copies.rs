@@ -34,6 +34,8 @@ const IDLE_REPAIR_LIMIT: usize = 8;
 const BUSY_REPAIR_LIMIT: usize = 1;
 /// Most plans try only the most urgent repairs. This often a plan tries all, because those may fit on no disk.
 const REPAIR_SCAN_INTERVAL_MS: u64 = 400;
+/// Repairs wait this long for a live round that makes no progress, which suffices for its timeouts.
+const MAX_REPAIR_PAUSE_MS: u64 = 2 * OVERLOAD_TIMEOUT_MS;
 /// No further checkpoint gets orders while this many sums are being copied. Each tick and each assignment costs time in
 /// proportion to the orders, so an unlimited backlog would slow down the copies that reduce it.
 const MAX_CHECKPOINT_TRANSFER_COUNT: usize = 2048;
@@ -71,6 +73,8 @@ pub(super) struct Replication {
     /// That of the last plan.
     live_round: Option<RoundId>,
     next_scan_at: u64,
+    /// Since when the live round has kept other copies from starting.
+    paused_since: Option<u64>,
     /// The aggregators to or from which a copy that the live round needs has timed out.
     pub stalled_aggregators: BTreeMap<AggregatorIndex, &'static str>,
     /// The inputs of the live round whose copies to their owners have timed out, until one is delivered.
@@ -586,6 +590,12 @@ impl Leader {
         replication.stalled_aggregators = std::mem::take(&mut planner.stalled_aggregators);
         planner.paused = aggregators.collect_waiting_aggregators(!planner.transfers.is_empty(), planner.now);
 
+        let paused = planner.paused.clone();
+        replication.paused_since = (!paused.is_empty()).then(|| replication.paused_since.unwrap_or(planner.now));
+        if replication.paused_since.is_some_and(|since| planner.now >= since + MAX_REPAIR_PAUSE_MS) {
+            planner.paused.clear();
+        }
+
         // An aggregator whose sums are unknown probably still has them.
         let may_start_repairs = !aggregators.is_any_unknown();
         let order_limit = if self.live.is_some() { BUSY_REPAIR_LIMIT } else { IDLE_REPAIR_LIMIT };
@@ -627,7 +637,7 @@ impl Leader {
             planner.plan_move(destination, key, digest);
         }
 
-        let Planner { transfers, mut orders, blocked_repairs, paused, .. } = planner;
+        let Planner { transfers, mut orders, blocked_repairs, .. } = planner;
         let repair_demand = blocked_repairs.and_then(BlockedRepairs::into_demand);
         replication.transfers = transfers;
         // Most plans see only some repairs, so a demand lasts until it lapses or no slice lacks a copy.

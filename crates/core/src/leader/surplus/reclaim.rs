@@ -86,8 +86,12 @@ impl Leader {
         let mut skipped = self.surplus.exhausted.0.clone();
         // The owners of a live step need their copies of its base.
         skipped.extend(self.live.as_ref().and_then(|live| Some(live.step_inputs.as_ref()?.name.round.0)));
-        let usage = if state.has_feature_version(FeatureVersion::V8) { Usage::Redundant } else { Usage::Surplus };
-        let collect_rounds = |priority| counts.collect_rounds(usage, self.list_full_disks(priority)) - &skipped;
+        let mut demanded = counts.collect_rounds(Usage::Redundant, self.list_full_disks(Priority::Demanded));
+        if !state.has_feature_version(FeatureVersion::V8) {
+            demanded.clear();
+        }
+        let collect_rounds =
+            |priority| (counts.collect_rounds(Usage::Surplus, self.list_full_disks(priority)) | &demanded) - &skipped;
         let mut priorities = split_by_priority(state, &collect_rounds(Priority::Other)).into_iter().rev();
         let deletable =
             priorities.find_map(|(priority, rounds)| Some(((rounds & collect_rounds(priority)).min()?, priority)));
@@ -119,13 +123,14 @@ impl Leader {
         let has_free_choice = state.has_feature_version(FeatureVersion::V8);
         for mut slice in iterate_slice_holders(manifest, &self.aggregators) {
             let (key, surplus_holders) = (slice.key, slice.list_surplus_holders());
-            for full in &full_disks {
+            // Other copies than the surplus ones go only for a demand. That keeps the disks as even as the rounds left them.
+            for (full, is_demanded) in full_disks.iter().zip([true, false]) {
                 let can_delete = |slice: &SliceHolders, holder: AggregatorIndex| {
                     let is_earlier =
                         |other| slice.holders.iter().take_while(|&&it| it != holder).any(|&it| it == other);
                     let is_evidence = |other| if has_free_choice { other != holder } else { is_earlier(other) };
                     full.binary_search(&holder).is_ok()
-                        && (surplus_holders.contains(&holder) || !self.is_step_input(key, holder))
+                        && (surplus_holders.contains(&holder) || is_demanded && !self.is_step_input(key, holder))
                         && slice.is_redundant(holder)
                         && slice.has_pair(is_evidence)
                 };

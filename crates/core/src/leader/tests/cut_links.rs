@@ -39,6 +39,21 @@ fn start_no_third_copy_while_the_live_round_waits_for_its_own_copy_or_a_silent_s
 }
 
 #[test]
+fn delay_a_repair_for_a_stalled_round_only_for_thirty_seconds() {
+    let mut harness = Harness::new(2, 4, 1);
+    harness.run_round();
+    harness.start_round(None);
+    let wait = SiteWait { site: SiteId(1), silent_ms: 3000, ..SiteWait::default() };
+    harness.scripts.iter_mut().for_each(|script| script.progress.wait_report.waits = vec![wait]);
+    harness.run_for(4000);
+    harness.scripts.iter_mut().find(|script| !script.sums.is_empty()).unwrap().sums.clear();
+    for (duration_ms, is_ordered) in [(2000, false), (30_000, true)] {
+        harness.run_for(duration_ms);
+        assert_eq!(!harness.list_destinations(1).is_empty(), is_ordered);
+    }
+}
+
+#[test]
 fn try_each_destination_once_and_without_a_timeout_while_they_cannot_dial_the_source() {
     let mut harness = Harness::new(2, 8, 1);
     harness.start_round(None);

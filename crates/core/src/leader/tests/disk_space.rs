@@ -116,6 +116,17 @@ fn demand_the_space_of_a_repair_again_that_its_destination_has_lost_since_the_or
 }
 
 #[test]
+fn delete_only_surplus_copies_while_the_next_round_fits() {
+    let mut cluster = Cluster::with_equal_slices(6);
+    cluster.commit_round();
+    let first_sums = cluster.harness.scripts[0].sums.clone();
+    cluster.run_for(2000);
+    cluster.disk_sizes.insert(0, 0);
+    cluster.run_for(5000);
+    assert_eq!(cluster.harness.scripts[0].sums, first_sums);
+}
+
+#[test]
 fn open_a_round_exactly_if_it_fits_beside_two_copies_of_the_kept_rounds() {
     for seed in 0..60 {
         let mut random = StdRng::seed_from_u64(seed);
