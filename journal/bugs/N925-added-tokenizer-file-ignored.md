@@ -6,7 +6,7 @@
 
 **Cause.** Only common names were compared.
 
-**Fix.** If both have a `tokenizer_config.json`, their tokenizer files must have the same names.
+**Fix.** If both have a `tokenizer_config.json`, their tokenizer files must have the same names. The tokenizer of each subdirectory is compared by itself.
 
 **Cost.** A model that has only some of a directory's tokenizer files needs `--keep-files` for a publish of that directory.
 

@@ -165,7 +165,7 @@ pub(crate) struct CheckpointFiles {
     directory: PathBuf,
     /// Each with whether it has the model's bytes.
     files: Vec<(String, bool)>,
-    /// A part of the tokenizer that only the checkpoint or only the model has, if both have a tokenizer.
+    /// A part of the tokenizer that only the checkpoint or only the model has, if both have that tokenizer.
     pub unmatched_name: Option<String>,
 }
 
@@ -177,8 +177,15 @@ impl CheckpointFiles {
         };
         let model_names = model_files.0.iter().map(|file| file.name.clone()).filter(|name| is_tokenizer_file(name));
         let names: [BTreeSet<_>; 2] = [model_names.collect(), list_tokenizer_files(&directory).into_iter().collect()];
-        let has_tokenizers = names.iter().all(|names| names.contains(TOKENIZER_CONFIG_NAME));
-        let unmatched_name = names[0].symmetric_difference(&names[1]).next().filter(|_| has_tokenizers).cloned();
+        // Each subdirectory, except that of the templates, has a tokenizer of its own.
+        let is_tokenizer_common = |name: &&String| {
+            let config_name = match name.split_once('/') {
+                Some((parent, _)) if parent != TEMPLATE_DIRECTORY_NAME => format!("{parent}/{TOKENIZER_CONFIG_NAME}"),
+                _ => TOKENIZER_CONFIG_NAME.into(),
+            };
+            names.iter().all(|names| names.contains(&config_name))
+        };
+        let unmatched_name = names[0].symmetric_difference(&names[1]).find(is_tokenizer_common).cloned();
         Self { files: model_files.0.iter().filter_map(compare_file).collect(), unmatched_name, directory }
     }
 
