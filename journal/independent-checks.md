@@ -1,5 +1,21 @@
 # Independent checks
 
+## Before 0.8.0
+
+Each test was by a model that had not written the code, on real processes. None found a wrong sum.
+
+| Build | Subject | Finds | Of those, caused by a fix |
+|---|---|---|---|
+| 3ed63ea9 | The core; the clients; the operator's tools | 5; 12; 3, with 2 found twice | |
+| 41ccbe40 | The fixes of archives, files and checks; of the site loop | 7; 5 | 2; 2 |
+| 04d512e3 | Copies and disk space | 3 | 3 |
+| d7d6e035 | Restores, access and upgrades; placement and downloads | 6; 5 | 4; 5 |
+| 000cdbf2 | The repairs of those finds | 4 | 2 |
+| 02ecac32 | The repairs of the later ones | At least 2 | 2 |
+
+A fix caused 20 of the 32 later finds, and several of those gave wrong models. Each review of a fix found something, so the last repairs, which had none, probably have faults too.
+The estimate of a model's norm under an optimizer (N867) was wrong in both attempts, and is undone.
+
 ## Release 0.7.0
 
 A model that wrote none of the product recorded every command of real clients while nodes failed, and checked the record with its own NumPy reference. The harness is not in this
