@@ -13,7 +13,7 @@ use crate::constant::Constant;
 use crate::error::{Error, ErrorCode, Result};
 use crate::feature_version::FeatureVersion;
 use crate::ids::{SiteId, Version};
-use crate::protocol::opening::{SortedNorms, UpdateRules};
+use crate::protocol::opening::SortedNorms;
 use crate::statistics::OUTLIER_RATIO;
 use crate::update_kind::UpdateKind;
 
@@ -21,8 +21,6 @@ use crate::update_kind::UpdateKind;
 /// A default checkpoint has more sites, so it does not wait for an offer of a later one.
 const MIN_SAMPLE_COUNT: usize = 50;
 const MIN_OFFERS_PER_OUTLIER: usize = 10;
-/// A round with an optimizer raises the estimate of the model's norm by this factor at most.
-const MAX_NORM_GROWTH: f32 = 2.0;
 
 const DELTA_REMEDY: &str =
     "so it looks like a delta; submit the trained weights, or pass --updates weights if it holds them";
@@ -54,7 +52,7 @@ impl SortedNorms {
 
 struct NormComparison {
     max_ratio: f32,
-    /// The round takes weights, and the norm of its base is unknown or only bounded.
+    /// The round takes weights, and the norm of its base is unknown.
     is_minimum_checked: bool,
     /// Of the offers so far.
     median: f32,
@@ -76,8 +74,7 @@ impl NormComparison {
             None if upper > lower * max_ratio => lower,
             None => upper,
         };
-        let is_minimum_checked = round.get_update_kind() == UpdateKind::Weights
-            && (rules.get_base_norm().is_none() || rules.min_base_norm.is_some());
+        let is_minimum_checked = round.get_update_kind() == UpdateKind::Weights && rules.get_base_norm().is_none();
         let mut comparison = Self { max_ratio, is_minimum_checked, median, median_bounds: [median; 2] };
         let undecided_count = round.count_undecided_sites() as usize;
         if undecided_count > 0 && !comparison.is_median_representative(round, norms.len()) {
@@ -223,26 +220,11 @@ impl Round {
         norms.sort_by(f32::total_cmp);
         let (lower, upper) = (norms[norms.len().checked_sub(1)? / 2], norms[norms.len() / 2]);
         Some(Constant(match previous_norm {
-            _ if feature_version < FeatureVersion::V8 => lower,
+            // For weights it also stands for the model's norm, and too high a value would refuse sound updates.
+            _ if feature_version < FeatureVersion::V8 || self.get_update_kind() == UpdateKind::Weights => lower,
             Some(Constant(previous)) => previous.clamp(lower, upper),
             None => upper,
         }))
-    }
-
-    /// Returns `UpdateRules::min_base_norm` for a round that continues this committed one, whose median is `median`.
-    ///
-    /// An optimizer can keep the model's norm whatever the sites send, and too high an estimate would refuse them all.
-    pub(super) fn compute_min_result_norm(&self, Constant(median): Constant) -> Option<Constant> {
-        let UpdateRules { min_base_norm, previous_norm, .. } = self.update_rules;
-        if self.is_rollback() {
-            return min_base_norm;
-        }
-        let limit = match min_base_norm.or(previous_norm) {
-            Some(Constant(base_norm)) if base_norm > 0.0 => base_norm * MAX_NORM_GROWTH,
-            _ => previous_norm.map_or(0.0, |norm| norm.0),
-        };
-        (self.get_optimizer().is_some() && self.get_update_kind() == UpdateKind::Weights && limit < median)
-            .then_some(Constant(limit))
     }
 }
 

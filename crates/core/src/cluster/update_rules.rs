@@ -21,7 +21,7 @@ impl UpdateRules {
     /// Returns about the norm of the weights that the sites train from, if offers are compared with it.
     pub(super) fn get_base_norm(&self) -> Option<f32> {
         self.limits?.max_norm_ratio?;
-        Some(self.min_base_norm.or(self.previous_norm).filter(|_| self.has_model_weights)?.0)
+        Some(self.previous_norm.filter(|_| self.has_model_weights)?.0)
     }
 }
 
@@ -222,9 +222,6 @@ impl ClusterState {
         let rules = &mut round.update_rules;
         rules.limits = Some(limits);
         rules.previous_norm = previous.and_then(|round| round.compute_next_norm(self.feature_version));
-        rules.min_base_norm = (previous.zip(rules.previous_norm))
-            .filter(|_| self.has_feature_version(FeatureVersion::V8))
-            .and_then(|(round, median)| round.compute_min_result_norm(median));
         rules.has_model_weights = kind == UpdateKind::Weights && (round.base.is_some() || has_model_ancestor);
     }
 

@@ -65,9 +65,6 @@ pub struct UpdateRules {
     /// The median norm in the commit that this round continues, if that took the same kind of update.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) previous_norm: Option<Constant>,
-    /// Set if an optimizer has computed the base, and may have kept its norm below `previous_norm`. It is 0 if unknown.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) min_base_norm: Option<Constant>,
     /// The round has weights, and it or an ancestor has a base or is a publish. Others may average any vectors.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) has_model_weights: bool,

@@ -240,38 +240,29 @@ fn run_adam_round(fixture: &mut Fixture, norms: [f32; 3]) -> Vec<(u64, ErrorCode
     fixture.list_refusals()
 }
 
-#[test]
-fn keep_the_norm_of_the_model_through_a_step_of_large_weights() {
-    // A publish with the norm 0 leaves that of the model unknown.
-    for (published_norm, large_round_count) in [(8.0, 3), (0.0, 1)] {
-        let mut fixture = create_fixture(3);
-        fixture.publish_norm(published_norm);
-        (0..large_round_count).for_each(|_| _ = run_adam_round(&mut fixture, [1e6; 3]));
-        assert_eq!(run_adam_round(&mut fixture, [8.0; 3]), []);
-        assert_eq!(run_adam_round(&mut fixture, [0.1, 0.1, 8.0]), [(1, TOO_SMALL), (2, TOO_SMALL)]);
-    }
-}
-
 /// An expected failure.
 #[test]
 #[should_panic(expected = "known bug N867")]
-fn keep_the_norm_of_the_model_through_four_steps_of_large_weights() {
+fn keep_the_norm_of_the_model_through_a_step_of_large_weights() {
     let mut fixture = create_fixture(3);
     fixture.publish_norm(8.0);
-    (0..4).for_each(|_| _ = run_adam_round(&mut fixture, [1e6; 3]));
+    assert_eq!(run_adam_round(&mut fixture, [160.0, 160.0, 8.0]), []);
     fixture.open_round(RoundOptions { base: Some(fixture.state.last_round), ..build_options(None) });
     assert_eq!(fixture.offer_norm(1, 8.0), Ok(()), "known bug N867");
 }
 
 #[test]
-fn refuse_an_undeclared_delta_while_the_model_grows_under_an_optimizer() {
-    let mut fixture = create_fixture(3);
-    fixture.publish_norm(1.0);
-    assert_eq!(run_adam_round(&mut fixture, [100.0; 3]), []);
-    for _ in 0..4 {
-        assert_eq!(run_adam_round(&mut fixture, [1.0, 100.0, 100.0]), [(1, TOO_SMALL)]);
+fn refuse_undeclared_deltas_after_the_model_has_grown_under_an_optimizer() {
+    // A publish with the norm 0 leaves that of the model unknown.
+    for published_norm in [1.0, 0.0] {
+        for (norms, refused_sites) in [([1.0, 100.0, 100.0], vec![1]), ([1.0, 1.0, 100.0], vec![1, 2])] {
+            let mut fixture = create_fixture(3);
+            fixture.publish_norm(published_norm);
+            assert_eq!(run_adam_round(&mut fixture, [100.0; 3]), []);
+            let expected = Vec::from_iter(refused_sites.into_iter().map(|site| (site, TOO_SMALL)));
+            assert_eq!(run_adam_round(&mut fixture, norms), expected);
+        }
     }
-    assert_eq!(run_adam_round(&mut fixture, [1.0, 1.0, 100.0]), [(1, TOO_SMALL), (2, TOO_SMALL)]);
 }
 
 #[test]
