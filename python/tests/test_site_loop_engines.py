@@ -13,11 +13,12 @@ import numpy as np
 import pytest
 import torch
 import torch.distributed as distributed
-from support import SUM_OF_DELTAS, assert_same_tensors, wait_until
+from support import SUM_OF_DELTAS, TIMEOUT_SECONDS, assert_same_tensors, wait_until
 from test_site_loop_frameworks import build_configuration, import_deepspeed
 from torch.distributed.fsdp import fully_shard
 
 import shardfold
+from tests.support.known_bugs import check_promise, known_bug
 
 ENGINES = ["plain", "ddp", "fsdp2", "zero1", "zero2", "zero3", "zero2-offload", "zero3-offload"]
 PARAMETER_KINDS = ["float32", "bf16", "mixed", "frozen", "lora", "prompt", "tied", "transposed"]
@@ -522,3 +523,29 @@ def test_first_engine_from_an_iteration_is_refused(cluster, operator, start_rank
     base = operator.publish(build_networks(1).state_dict(), new_layout=True)["round"]
     operator.open_round([1], base=base, min_sites=1, **ROUND_OPTIONS["weights"])
     wait_for_ranks(start_ranks(2, create_engine_in_an_iteration, cluster.connect_site(1)))
+
+
+def submit_with_a_new_engine(client):
+    """Returns the message of the refusal, if there is one."""
+    module = ParallelLayers(*build_networks(1)).bfloat16()
+    engine = create_engine(module, 2)
+    with shardfold.SiteLoop(client, module, group=distributed.group.WORLD) as loop:
+        next(iter(loop))
+        engine.destroy()
+        run_engine_step(create_engine(module, 2))
+        try:
+            loop.submit()
+        except shardfold.InvalidInputError as error:
+            return str(error)
+    return ""
+
+
+@known_bug("N954", "a new engine is taken for a stale copy if the site started from the published weights")
+def test_new_engine_is_accepted_on_the_published_weights(cluster, operator, start_ranks):
+    base = operator.publish(build_networks(1).state_dict(), new_layout=True)["round"]
+    operator.open_round([1], base=base, min_sites=1, **ROUND_OPTIONS["weights"])
+    [rank] = start_ranks(1, submit_with_a_new_engine, cluster.connect_site(1))
+    message = rank.result(TIMEOUT_SECONDS)
+    with check_promise():
+        assert "from before the load" not in message
+    assert message == ""
