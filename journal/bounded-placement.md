@@ -61,3 +61,10 @@ little. It loses in short rounds, and it moves five times as many slices between
 After the change, three runs of the second on a loaded machine took 18.3, 16.3, 16.4; 22.0, 16.4, 16.5; and 22.0, 16.4, 16.4.
 
 **Not measured.** The runs on 128 separate machines have not been repeated. The allowance for unequal TCP shares is derived from one site's shares of 0 to 59 slices, and assumes that sites are independent.
+
+With finished owners counted in the median rate (0152fbbe), three more alternating runs on an idle machine gave these seconds for rounds 1 to 3:
+
+| Workload | 3ed63ea9 | 0152fbbe |
+|---|---|---|
+| `--slow-aggregator 0.4` | 21.7, 21.9, 21.9; 21.8, 22.0, 21.8; 21.8, 21.9, 21.9 | 21.8, 21.9, 21.8; 21.8, 21.9, 21.9; 21.8, 21.9, 21.9 |
+| `--aggregator-spread 2` | 21.9, 16.5, 16.4; 22.0, 16.6, 16.5; 21.9, 16.5, 16.6 | 22.1, 16.6, 16.6; 18.1, 16.5, 16.7; 22.0, 16.5, 16.4 |

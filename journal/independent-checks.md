@@ -11,9 +11,9 @@ Each test was by a model that had not written the code, on real processes. None 
 | 04d512e3 | Copies and disk space | 3 | 3 |
 | d7d6e035 | Restores, access and upgrades; placement and downloads | 6; 5 | 4; 5 |
 | 000cdbf2 | The repairs of those finds | 4 | 2 |
-| 02ecac32 | The repairs of the later ones | At least 2 | 2 |
+| 02ecac32 | The repairs of the later ones | 3 | 2 |
 
-A fix caused 20 of the 32 later finds, and several of those gave wrong models. Each review of a fix found something, so the last repairs, which had none, probably have faults too.
+A fix caused 20 of the 33 later finds, and several of those gave wrong models. Each review of a fix found something, so the last repairs, which had none, probably have faults too.
 The estimate of a model's norm under an optimizer (N867) was wrong in both attempts, and is undone.
 
 ## Release 0.7.0

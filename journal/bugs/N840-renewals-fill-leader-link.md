@@ -32,3 +32,6 @@ and all were sent at once.
 so one that loses every listed holder of a slice can time out. Its pin is still renewed every 10 s.
 
 **Tests.** `tests/test_leader_traffic.py`. All fail on 0.7.0.
+
+**Open remainder.** With 150 readers that start at once on a leader link of 5 MB/s, the final code marked healthy aggregators down in 2 of 6 runs, both beside other load, at the start of the downloads.
+The guess was that recovery from losses raises the limit of flows. Comparing with the peak rate instead still failed in 3 of 5 runs, and was not adopted. Starved cores are not ruled out.
